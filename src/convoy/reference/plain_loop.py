@@ -193,7 +193,8 @@ class _System:
                 first, feeds = len(wires), []
                 for feed in unit.feeds:
                     whole = inputs[feed.variable]
-                    whole = replace(whole, start=unit.parameters.get(whole.name, whole.start))
+                    given = unit.parameters.get(whole.name, whole.start)
+                    whole = replace(whole, start=elements.with_starts(given, whole))
                     variable = elements.part(whole, feed.index).variable
                     feeds.append(Feed(feed.variable, len(wires) - first, index=feed.index))
                     wires += _wires(feed, variable, model, unit.stride, group.sources, starts, start)

@@ -114,7 +114,7 @@ def _row(variable: Variable) -> list[object]:
     kind += ", tunable" * variable.tunable
     bounds = ["" if bound is None else f"{bound:g}" for bound in (variable.minimum, variable.maximum)]
     allowed = ", ".join(name for name, _ in variable.items) or (any(bounds) and "..".join(bounds)) or None
-    start = None if variable.start is None else repr(variable.start)[:40]
+    start = "private" if variable.private else None if variable.start is None else repr(variable.start)[:40]
     return [variable.name, kind, variable.unit, start, allowed, variable.description]
 
 

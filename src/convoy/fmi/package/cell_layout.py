@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from convoy.fmi.package.model import Model
+from convoy.scenario.model.elements import with_starts
 from convoy.scenario.model.interface import CELL_BYTES, Value, Variable
 
 TYPES = (
@@ -67,7 +68,7 @@ def batches(model: Model, placed: Iterable[Placed]) -> list[Batch]:
 
 def encode(model: Model, variable: Variable, value: Value, value_cells: int = 0) -> bytes:
     """A value's cells, or ValueError. Texts take `value_cells` each, or as many as the longest needs."""
-    elements = value if variable.shape else [value]
+    elements = with_starts(value, variable) if variable.shape else [value]
     wrong = ValueError(f'the value of "{variable.name}" does not fit its type, {variable.type}')
     if not isinstance(elements, list | tuple) or len(elements) != math.prod(variable.shape):
         raise wrong

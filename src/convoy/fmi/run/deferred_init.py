@@ -26,7 +26,7 @@ class Member(NamedTuple):
     others: list[Placed]
 
     def start(self, variable: Variable) -> Value:
-        return self.unit.parameters.get(variable.name, variable.start)
+        return elements.with_starts(self.unit.parameters.get(variable.name, variable.start), variable)
 
     def floats(self, reading: bytes) -> Iterator[tuple[str, Iterable[float]]]:
         """The name and the values of each floating-point output."""

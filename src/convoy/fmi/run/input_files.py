@@ -13,8 +13,10 @@ from convoy.fmi.run.assemble import feeds_alone
 from convoy.fmi.run.group import Group, Rows
 from convoy.fmi.run.homes import ThisProcess
 from convoy.fmi.run.unit_process import Remote, UnitProcesses
+from convoy.scenario.model.elements import with_starts
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import GroupSpec
+from convoy.scenario.model.sized_variables import settable
 from convoy.scenario.semantics.initialisation import Care
 
 _FORMS = {"Float64": "<d", "Float32": "<f4x", "UInt64": "<Q"}
@@ -40,7 +42,9 @@ class RecordingProcesses(UnitProcesses):
         loop, inputs = feeds_alone(spec, model, ThisProcess(folder))
         numbers = [(variable, cell) for variable, cell in inputs if variable.type not in TEXT_TYPES]
         path = self._target / f"{unit.instance_name}.csv"
-        path.with_suffix(".json").write_bytes(msgspec.json.encode(unit.parameters))
+        given = (each for each in settable(model) if each.name in unit.parameters)
+        values = {each.name: with_starts(unit.parameters[each.name], each) for each in given}
+        path.with_suffix(".json").write_bytes(msgspec.json.encode(unit.parameters | values))
         file = path.open("w", buffering=1)
         print('"time"', *(f'"{variable.name}"' for variable, _ in numbers), sep=",", file=file)
         group = super().alone(spec, models, folder, progress_fd, care, index)

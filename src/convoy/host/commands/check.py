@@ -233,6 +233,7 @@ def _effect(terms: Terms, model: Model) -> object:
     return (
         (terms.customers, terms.seats, terms.instances, terms.scouts),
         [each.name for each in terms.published(model.parameters)],
+        [fits(each.name, terms.values) for each in (*model.parameters, *model.outputs)],
         [fits(each.name, terms.outputs) for each in model.outputs],
         [fits(each.name, terms.paths) for each in settable if each.type == "String"],
         [fits(each.name, terms.binaries) for each in settable if each.type == "Binary"],
@@ -282,7 +283,8 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
         f"FMI {interface.fmi_version}, {offer.step_cost_s * 1e6:.1f} µs a step, open to {customers}; "
         f"publishes {len(interface.inputs)} inputs, "
         f"{len(interface.outputs)} of {len(model.outputs)} outputs and "
-        f"{len(interface.parameters)} of {len(model.parameters)} parameters; "
+        f"{len(interface.parameters)} of {len(model.parameters)} parameters, "
+        f"{sum(each.start is not None for each in interface.parameters)} with their values; "
         f"recovers {recovery}; "
         f"scouts {'on' if interface.scouts else 'off'}",
     )
@@ -308,6 +310,7 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
     own = config.policy.get(name)
     for key, variables in (
         ("parameters", model.parameters),
+        ("values", (*model.parameters, *model.outputs)),
         ("outputs", model.outputs),
         ("paths", (*model.parameters, *model.inputs)),
         ("binaries", (*model.parameters, *model.inputs)),

@@ -50,6 +50,7 @@ class Policy(Struct, frozen=True):
 
     customers: Names | None = None  # None: nobody; "*" stands for every customer
     parameters: Names | None = None  # None: those with no dot in their names, binaries apart
+    values: Names | None = None  # those of them whose start values customers see. None: none
     outputs: Names | None = None  # None: all
     # `paths` and `binaries` let customers hand a model a file's name or raw bytes, a gain that was not
     # measured. Off, as either can make it read the host's files. Name the variables that need them, for

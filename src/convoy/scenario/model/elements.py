@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model.interface import Variable
+from convoy.scenario.model.interface import Value, Variable
 
 Index = tuple[int, ...]
 """Of the leading dimensions. It is empty for a whole variable."""
@@ -52,14 +52,25 @@ def span(name: str, shape: tuple[int, ...], index: Index) -> slice:
 
 def has_start(array: Variable) -> bool:
     """Whether each element has a start value. A model's description may list too few, or too many."""
+    if array.private:
+        return bool(array.shape)
     return isinstance(array.start, list | tuple) and len(array.start) == math.prod(array.shape)
+
+
+def with_starts(value: Value, variable: Variable) -> Value:
+    """A parameter's value as its host sets it. In a plan, None stands for a private start value."""
+    if not (isinstance(value, list) and None in value and has_start(variable)):
+        return value
+    return [start if each is None else each for each, start in zip(value, variable.start, strict=False)]
 
 
 def part(whole: Variable, index: Index = ()) -> Part:
     if not index:
         return Part(whole, (), whole, slice(0, None))
     elements, shape = span(whole.name, whole.shape, index), whole.shape[len(index) :]
-    start = whole.start[elements if shape else elements.start] if has_start(whole) else None
+    start = (
+        whole.start[elements if shape else elements.start] if has_start(whole) and not whole.private else None
+    )
     cells = whole.cells // math.prod(whole.shape[: len(index)])
     variable = replace(
         whole, name=named(whole.name, index), shape=shape, cells=cells, start=start, sized_by=()

@@ -72,6 +72,7 @@ class Variable(Struct, frozen=True, omit_defaults=True):
     local: bool = False  # a parameter that is the start value of an inner variable
     guarded: bool = False  # its owner allows this String no value that could name a file, or this Binary none
     alias_group: int = 0  # shared by the names of one input or parameter. A name would show a hidden one.
+    private: bool = False  # it has a start value, for each element, which its owner does not publish
 
     @property
     def identity(self) -> str | int:

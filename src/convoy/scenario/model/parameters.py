@@ -4,7 +4,7 @@ import math
 import re
 
 from convoy.errors import Refused
-from convoy.scenario.model import measures
+from convoy.scenario.model import elements, measures
 from convoy.scenario.model.interface import Value, Variable
 from convoy.scenario.model.widening import INTEGER_RANGES
 from convoy.text import quoted, suggestion
@@ -16,10 +16,22 @@ SPACED_QUANTITY = re.compile(QUANTITY.pattern.replace(r"\S+", ".+"), re.ASCII)  
 
 
 def typed(value: Value, variable: Variable) -> Value:
-    """The value as the model takes it. An array becomes a flat list, row-major."""
+    """The value as the model takes it. An array becomes a flat list, row-major.
+
+    An element that is None stays so, and keeps its start value: see `elements.with_starts`.
+    """
     if not variable.shape:
         return scalar(_without_dash(value, variable), variable)
-    return [scalar(_without_dash(each, variable), variable) for each in _elements(value, variable.shape)]
+    has_start = elements.has_start(variable)
+    return [
+        None if each is None and has_start else scalar(_without_dash(each, variable), variable)
+        for each in _elements(value, variable.shape)
+    ]
+
+
+def typed_start(array: Variable) -> list[Value]:
+    """Of an array that has start values. Private ones are None."""
+    return [None] * math.prod(array.shape) if array.private else list(typed(list(array.start), array))
 
 
 def _without_dash(value: Value, variable: Variable) -> Value:
@@ -53,7 +65,8 @@ def require_unguarded(value: Value, variable: Variable) -> None:
     """Refuses a typed value that a guarded variable may not be given."""
     if variable.type == "Binary":
         raise Refused("it is a Binary, and its owner has not listed it in `binaries`")
-    if any("/" in text or "\\" in text or text == ".." for text in (value if variable.shape else [value])):
+    texts = filter(None, value if variable.shape else [value])
+    if any("/" in text or "\\" in text or text == ".." for text in texts):
         raise Refused("its owner does not allow a value that could name a file: no slash, and not two dots")
 
 

@@ -94,4 +94,4 @@ def _sized(variable: Variable, parameters: Mapping[str, Value]) -> Variable:
         raise Refused(
             f"{quoted(variable.name)} would have over {MOST_CELLS:,} values; give it a smaller size"
         )
-    return replace(variable, shape=shape, cells=cells, start=None, sized_by=())
+    return replace(variable, shape=shape, cells=cells, start=None, private=False, sized_by=())

@@ -83,7 +83,7 @@ def assign(
                 f"parameter {first.key}: {whole.name} has no start value for its other elements; "
                 "give it one too"
             )
-        value = parameters.typed(list(whole.start), whole) if first.part.at else first.typed()
+        value = parameters.typed_start(whole) if first.part.at else first.typed()
         parts = [each for each in winners if each.part.at]
         value, by_index = list(value) if parts else value, {each.part.at: each for each in winners}
         for each in parts:

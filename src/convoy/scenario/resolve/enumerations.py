@@ -119,7 +119,7 @@ def _negates(name: str, other: str) -> bool:
 def named(value: Value, variable: Variable) -> Value:
     """An enumeration's value as its item, or an array's as a list of them."""
     names = {number: name for name, number in variable.items}
-    return [names[each] for each in value] if variable.shape else names[value]
+    return [names.get(each) for each in value] if variable.shape else names[value]
 
 
 def _folded(name: str) -> str:

@@ -46,7 +46,8 @@ def effects(
         with at(f"event {number}"):
             unit, _, name = event.input.partition(".")
             part = entries[unit].part(unit, "input", name)
-            if (unit, part.whole.identity) not in valued and part.variable.start is None:
+            has_start = part.variable.private or part.variable.start is not None
+            if (unit, part.whole.identity) not in valued and not has_start:
                 raise Refused(
                     f"{event.input} is not connected, and has no start value to keep outside the event; "
                     f"give one in units.{unit}.parameters"

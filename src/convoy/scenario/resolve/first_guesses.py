@@ -66,7 +66,7 @@ def _replaced(
 
 def _start(part: Part) -> Value:
     whole = part.whole
-    return parameters.typed(list(whole.start), whole)[part.elements] if elements.has_start(whole) else None
+    return parameters.typed_start(whole)[part.elements] if elements.has_start(whole) else None
 
 
 def _starts_with(table: Table, step_s: float, coupling: Coupling, given: Value) -> bool:

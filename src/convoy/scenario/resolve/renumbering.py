@@ -26,7 +26,7 @@ def require_same_numbers(scenario: Scenario, name: str, catalogue: Catalogue) ->
         has_defaults = new and kind == "parameter" and elements.has_start(new)
         if new and (
             (new.items and not (old and set(old.items) <= set(new.items)))
-            or (has_defaults and not (old and old.start == new.start))
+            or (has_defaults and not (old and old.start == new.start and not new.private))
         ):
             raise Refused(
                 f"an earlier release saved {quoted(key)} only as numbers, which may mean something else to "

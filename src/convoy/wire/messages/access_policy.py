@@ -9,6 +9,7 @@ from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct, msgpack, structs
 
+from convoy.scenario.model.elements import has_start
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.scenario.model.patterns import matcher, require_affordable
 
@@ -32,9 +33,10 @@ class Terms(Struct, frozen=True, omit_defaults=True):
     seats: Number | None = None
     instances: Number | None = None
     scouts: bool = False
+    values: Names = ()  # the parameters whose start values customers see
 
     def published(self, parameters: Sequence[Variable]) -> list[Variable]:
-        """By default only the top level: exporters list every inner component's parameters, with values.
+        """By default only the top level: exporters list every inner component's parameters.
 
         An inner variable's start value is published only under its full name, never by a pattern.
         """
@@ -51,7 +53,8 @@ class Terms(Struct, frozen=True, omit_defaults=True):
 
     def is_within(self, other: "Terms") -> bool:
         """Whether these allow nothing that the others do not, of any model. Patterns are compared as text."""
-        lists = ((getattr(self, k), getattr(other, k)) for k in ("customers", "outputs", "paths", "binaries"))
+        keys = "customers", "outputs", "paths", "binaries", "values"
+        lists = ((getattr(self, key), getattr(other, key)) for key in keys)
         counts = (self.seats, other.seats), (self.instances, other.instances)
         if self.parameters is None:
             has_parameters = other.parameters is None or "*" in other.parameters
@@ -164,6 +167,9 @@ def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
         return Interface(*named, interface.fmi_version, repeatable=interface.repeatable, customers=())
     require_affordable((p for each in terms for p in each.outputs), len(interface.outputs))
     require_affordable((p for each in terms for p in each.parameters or ()), len(interface.parameters))
+    require_affordable(
+        (p for each in terms for p in each.values), len(interface.parameters + interface.outputs)
+    )
     outputs = shown = {v.name for v in interface.outputs}
     parameters: Sequence[Variable] = interface.parameters
     for each in terms:
@@ -184,12 +190,19 @@ def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
             else structs.replace(variable, guarded=True)
         )
 
+    values = [matcher(each.values) for each in terms]
+
+    def veil(variable: Variable) -> Variable:
+        if variable.start is None or all(each(variable.name) for each in values):
+            return variable
+        return structs.replace(variable, start=None, private=not variable.shape or has_start(variable))
+
     return structs.replace(
         interface,
         customers=customers,
         inputs=left(map(guard, interface.inputs)),
-        parameters=left(map(guard, parameters)),
-        outputs=left(interface.outputs),
+        parameters=left(veil(guard(each)) for each in parameters),
+        outputs=left(map(veil, interface.outputs)),
         scouts=interface.scouts and all(each.scouts for each in terms),
         scouts_problem=interface.scouts_problem if all(each.scouts for each in terms) else None,
     )
