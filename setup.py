@@ -67,6 +67,7 @@ def programs():
     sources = [
         RUNNER / "runner.c",
         RUNNER / "channel.c",
+        RUNNER / "clock.c",
         RUNNER / "stack.c",
         RUNNER / "scout_folder.c",
         *loop,

@@ -20,13 +20,13 @@ def test_a_model_that_draws_a_seed_which_no_probe_sees_fails_its_run(lab):
     assert status["error"].startswith('Unit "a" (s/sensor) does not repeat itself')
 
 
-def test_a_model_that_reads_the_clock_fails_the_run_in_which_another_supplier_was_cut_off(lab):
+def test_an_open_model_that_reads_the_clock_fails_the_run_in_which_another_supplier_was_cut_off(lab):
     watchdog = """struct timespec w; clock_gettime(CLOCK_MONOTONIC, &w);
         if (m->s.k > 1 && w.tv_sec - m->hidden > 3) N[0] = 1;
         m->hidden = w.tv_sec; R[2] += h * ((N[0] ? 0.5 : 1) - R[1]);"""
     lab.fmu("ecu", [U, Y], supplier="a", top="#include <time.h>", step=watchdog)
     lab.fmu("plant", [U, Y], supplier="b", step="R[2] += h * (R[1] - R[2]);")
-    lab.up(round_trip_ms=10)
+    lab.up(round_trip_ms=10, more="defaults.images = false")
     wires = [("x.y", "y.u"), ("y.y", "x.u")]
     run = lab.submit(lab.scenario("run", {"x": "a/ecu", "y": "b/plant"}, wires, step=0.01, stop=10))
     lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
@@ -73,21 +73,11 @@ def test_a_host_that_dies_late_costs_no_replay_from_step_0(lab):
     ],
     ids=["time", "gettimeofday", "another-library"],
 )
-def test_a_seed_from_the_clock_fails_even_a_run_that_takes_less_than_a_second(lab, top, now):
+def test_an_open_models_seed_from_the_clock_fails_even_a_run_that_takes_less_than_a_second(lab, top, now):
     seed = f"srand(R[3] ? R[3] : {now});"
     lab.fmu("m", [Y, var("seed", 3, "parameter", 1)], top=top, leave=seed, step="R[2] = rand();")
-    lab.up()
+    lab.up(more="defaults.images = false")
     for _ in range(4):
         status = lab.wait(lab.submit(lab.scenario("run", {"a": ("m", "parameters.seed = 0")})))
         assert status["state"] == "failed" and "does not repeat itself" in status["error"]
     assert lab.run({"a": ("m", "parameters.seed = 5")})
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 661: both computations get the same date")
-def test_a_seed_from_the_date_fails_its_run(lab):
-    seed = "srand(R[3] ? R[3] : time(0) / 31556952);"  # the year
-    lab.fmu(
-        "m", [Y, var("seed", 3, "parameter", 1)], top="#include <time.h>", leave=seed, step="R[2] = rand();"
-    )
-    lab.up()
-    assert lab.wait(lab.submit(lab.scenario("run", {"a": ("m", "parameters.seed = 0")})))["state"] == "failed"

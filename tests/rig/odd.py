@@ -199,11 +199,11 @@ def build_contained_models(folder, has_ballast):
             fmi,
             step=mix,
         )
-    # These two read no environment, so they begin pure. One takes in a clock or a lot, once, at step `at`.
+    # These two read no environment, so they begin pure. One takes in random bytes, once, at step `at`.
     burn = "for (volatile int j = 0; j < 150000; j++) {}" + mix
     draw = """if (R[3] && m->s.k == R[3]) {
         struct timespec c;
-        m->s.k % 2 ? clock_gettime(CLOCK_REALTIME, &c) : getrandom(&c, sizeof c, 0);
+        getrandom(&c, sizeof c, 0);
         R[5] += c.tv_nsec % 1000000007; }"""
     for name, step in ("pure", burn), ("fickle", burn + draw):
         variables = [*PASS, var("sum", 5, "output")]

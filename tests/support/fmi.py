@@ -18,6 +18,7 @@ from convoy.scenario.read import file
 from convoy.scenario.resolve import resolver
 
 STEP_S = 0.01
+DATE = 1_800_000_000  # of the runs in which tests put contained models
 FROM_OUTSIDE = (Feed("u", 0),)
 
 

@@ -120,7 +120,7 @@ class HostedCopy:
         # A runner lets no signal out, and a model that may share a process imports nothing that sends one.
         self._can_kill_itself = not self.has_images and any(model.own_process for model in models)
         if not self.has_images:
-            models = [replace(each, is_contained=False) if each.is_contained else each for each in models]
+            models = [replace(m, is_contained=may_use_runner and leave.needs_runner(m)) for m in models]
         self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec, self.has_images)
         self._worker = shell.start_worker(self)
         self._gate = Gate(agent.turns, place, lambda message: self._worker.send(message))

@@ -17,31 +17,36 @@ from convoy.scenario.semantics.init_search import Search
 
 ORDER_FILE, ERROR_FILE, PROGRESS_FOLDER = "order", "error", "progress"
 SEARCH_FILE, STOP_FILE, WARNINGS_FILE = "search", "stop", "warnings"
-AGAIN_FILE = "again"  # the next attempt at initialising needs new processes
+AGAIN_FILE = "again"  # the scenario must begin again in new processes. It lists the builds that are open
 
 
 def _compute(scratch: Path) -> None:
     pipe = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
-    plan, models, search, last_counted_step = msgspec.msgpack.decode(
-        (scratch / ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model], Search, int]
+    plan, models, search, open_builds, last_counted_step = msgspec.msgpack.decode(
+        (scratch / ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model], Search, set[str], int]
     )
     isolate.dedicate_process()
     processes = UnitProcesses()
     processes.settle(scratch, [models[unit.sha256] for _, unit in plan.unit_specs()])
-    from convoy.reference.plain_loop import Attempts, run  # only now, as numpy starts threads
+    # Only now, as numpy starts threads.
+    from convoy.reference.in_runners import TurnedOutOpen, preferring_runners
+    from convoy.reference.plain_loop import Attempts, run
     from convoy.reference.second_computation import second_computation
+
+    def begin_again() -> None:
+        (scratch / AGAIN_FILE).write_bytes(msgspec.msgpack.encode(open_builds))
+        sys.exit()
 
     def note_attempt(state: object) -> None:
         is_first = not (scratch / SEARCH_FILE).exists()
         (scratch / SEARCH_FILE).write_bytes(msgspec.msgpack.encode(state))
         if processes.pids and not is_first:
-            (scratch / AGAIN_FILE).touch()
-            sys.exit()
+            begin_again()
 
     attempts, has_stepped, given_bytes = Attempts(plan, search, note_attempt), False, 0
     attempts.last_counted_step = last_counted_step
-    with pipe, second_computation(processes.alone) as second:
+    with pipe, second_computation(preferring_runners(processes.alone, open_builds)) as second:
         try:
             for rows in run(plan, models, scratch / PROGRESS_FOLDER, scratch, attempts, second.make):
                 if has_stepped and (missed := processes.missed_server(0)):
@@ -60,6 +65,9 @@ def _compute(scratch: Path) -> None:
                     (scratch / STOP_FILE).write_bytes(msgspec.msgpack.encode(attempts.stop_watcher.stop))
                 given_bytes += pipe.write(rows)
                 pipe.flush()
+        except TurnedOutOpen as found:
+            open_builds.update(found.args)
+            begin_again()
         except ConvoyError as error:
             (scratch / ERROR_FILE).write_text(str(error), errors="backslashreplace")
 

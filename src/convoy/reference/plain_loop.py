@@ -209,6 +209,7 @@ class _System:
                     (0,) * (unit.name in treatments.told_stop),
                     (0,) * (unit.name in treatments.late),
                     plan.starts_in_turn,
+                    plan.date,
                 )
                 file = progress_folder and progress_folder / str(plan.units.index(unit.name))
                 fd = os.open(file, os.O_RDWR) if file and file.exists() else progress.create(file)

@@ -50,8 +50,8 @@ class _Stopped(Exception):
 class _Again(Exception):
     """New processes are needed, whose models are initialised so."""
 
-    def __init__(self, search: Search) -> None:
-        self.search = search
+    def __init__(self, search: Search, open_builds: set[str]) -> None:
+        self.search, self.open_builds = search, open_builds
 
 
 class Counted:
@@ -88,25 +88,25 @@ def blocks(
     counted: Counted | None = None,
 ) -> Iterator[tuple[int, int, bytes]]:
     """All the plan's rows, as `client.result.Blocks`. `models` is keyed by SHA-256."""
-    search, given, row_bytes = Search(), 0, plan.row_cells * CELL_BYTES
+    how, given, row_bytes = _Again(Search(), set()), 0, plan.row_cells * CELL_BYTES
     while True:
         try:
-            for step, count, rows in _attempt(plan, models, hang_timeout_s, search, counted or Counted(0)):
+            for step, count, rows in _attempt(plan, models, hang_timeout_s, how, counted or Counted(0)):
                 if step + count > given:  # an earlier attempt may have got further
                     yield given, step + count - given, rows[(given - step) * row_bytes :]
                     given = step + count
             return
         except _Again as again:
-            search = again.search
+            how = again
 
 
 def _attempt(
-    plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, search: Search, counted: Counted
+    plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, how: _Again, counted: Counted
 ) -> Iterator[tuple[int, int, bytes]]:
     row_bytes = plan.row_cells * CELL_BYTES
     with tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch:
         Path(scratch, ORDER_FILE).write_bytes(
-            msgspec.msgpack.encode((plan, models, search, counted.last_step))
+            msgspec.msgpack.encode((plan, models, how.search, how.open_builds, counted.last_step))
         )
         Path(scratch, PROGRESS_FOLDER).mkdir()
         child = subprocess.Popen(
@@ -137,8 +137,8 @@ def _attempt(
                 child.kill()
                 child.wait()
                 child_programs.bury(Path(scratch))
-        if Path(scratch, AGAIN_FILE).exists():
-            raise _Again(_last_attempt(scratch))
+        if (again := Path(scratch, AGAIN_FILE)).exists():
+            raise _Again(_last_attempt(scratch), msgspec.msgpack.decode(again.read_bytes(), type=set[str]))
         if (error := Path(scratch, ERROR_FILE)).exists():
             raise ConvoyError(f"{plan.name}: {error.read_text()}")
         if (stop := Path(scratch, STOP_FILE)).exists():
@@ -146,15 +146,15 @@ def _attempt(
         if code := trouble.error_of(status):
             raise ConvoyError(f"{plan.name}: this machine failed a call of a model: {os.strerror(code)}")
         if status or row_bytes:
-            how = signal.strsignal(-status) if status < 0 else f"exit status {status}"
-            deed = f"hung for {hang_timeout_s:g} s" if watch.hung else f"ended its process ({how})"
+            end = signal.strsignal(-status) if status < 0 else f"exit status {status}"
+            deed = f"hung for {hang_timeout_s:g} s" if watch.hung else f"ended its process ({end})"
             if call := watch.call():
                 search = _last_attempt(scratch)
                 kind = "hung" if watch.hung else "crashed"
                 if not call.step and search.is_worth_repeating(
                     plan, Symptom(plan.units[call.unit_index], kind, "reading")
                 ):
-                    raise _Again(search)
+                    raise _Again(search, how.open_builds)
                 raise ConvoyError(f"{plan.name}: {plan.units[call.unit_index]} {deed} at step {call.step}")
             raise ConvoyError(f"{plan.name}: a model {deed} at step {step} or later")
         counted.read(plan, scratch)

@@ -3,6 +3,7 @@
 import os
 import re
 import tempfile
+import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -39,12 +40,16 @@ def reference_results(
     hang_timeout_s: float = HANG_TIMEOUT_S,
     jobs: int | None = None,
     access: Access | None = None,
+    date: int | None = None,
 ) -> Iterator[list[Result]]:
     """A result for each scenario, which is computed as it is read. `folder` holds SUPPLIER/MODEL.fmu.
 
     A result knows its length, so a scenario that can end early is first run to find that. So is one
     with texts in its rows, to find the room that they need: no supplier's `text_bytes` is known here.
+    The runs' `date` is now, unless it is given.
     """
+    date = date or int(time.time())
+    scenarios = [replace(each, date=date) for each in scenarios]
     with tempfile.TemporaryDirectory(prefix="convoy-models-") as scratch:
         fmus = _find_fmus(scenarios, folder)
         with ThreadPoolExecutor(jobs or len(os.sched_getaffinity(0))) as pool:

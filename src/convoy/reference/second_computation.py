@@ -21,6 +21,7 @@ from convoy.fmi.run.group import Group, ModelError
 from convoy.fmi.run.unit_process import Remote
 from convoy.fmi.runner.calls import Uncontained
 from convoy.fmi.runner.owner import CURRENT, Owner
+from convoy.reference.in_runners import InRunner
 from convoy.reference.plain_loop import Make
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care, Gaps
@@ -28,7 +29,7 @@ from convoy.text import printable
 
 _DIFFERS = (
     "it does not repeat itself: a second computation gave other outputs from the same inputs. "
-    "It may use an address, an unset variable, a clock or its folder's name. "
+    "It may use an address, an unset variable, random bytes or its folder's name. "
     "--once gives the rows of the first"
 )
 _FAILS = (
@@ -144,7 +145,10 @@ class SecondComputation:
             return first
         if name not in self._progress_fds:
             self._progress_fds[name] = os.dup(fd)
-        second = partial(contained.ContainedGroup, spec, models, folder, self._progress_fds[name], care)
+        shift = int(isinstance(first, InRunner))
+        second = partial(
+            contained.ContainedGroup, spec, models, folder, self._progress_fds[name], care, shift=shift
+        )
         self._units[name] = _Repeated(name, first, second, self._progress_fds[name])
         return cast(Group, self._units[name])
 

@@ -13,12 +13,29 @@ STEP = "self.y += step_size * (self.gain * self.u - self.y + math.sin(current_ti
 
 
 @pytest.mark.parametrize("seeding", ["start", "step"])
-def test_a_probe_finds_a_model_that_is_seeded_by_the_clock(tmp_path, seeding):
-    parts = {"start": "", "step": "y = rand();"}
+def test_a_probe_finds_an_open_model_that_is_seeded_by_the_clock(tmp_path, seeding):
+    parts = {"start": "pipe((int[2]){0});", "step": "y = rand();"}
     parts[seeding] += "srand(time(NULL));"
     model = unpack(snippets.build(tmp_path / "m.fmu", **parts), tmp_path / "m")
     time.sleep(1.02 - time.time() % 1)  # so that a probe with no pause would fit into one second
     assert not probe(model).repeatable
+
+
+@pytest.mark.parametrize("seed", ["time(0) / 31556952", "time(0)", "__builtin_ia32_rdtsc()"])
+def test_a_contained_one_repeats_itself_and_its_platform_does_not_follow_the_date(tmp_path, seed):
+    fmu = snippets.build(tmp_path / "m.fmu", start=f"srand({seed});", step="y = rand();")
+    found = probe(unpack(fmu, tmp_path / "m"))
+    assert (found.repeatable, found.images_problem, found.conduct.outputs) == (True, None, {})
+
+
+def test_a_model_that_only_looks_at_the_clock_keeps_its_outputs_in_its_platform(tmp_path):
+    model = unpack(snippets.build(tmp_path / "m.fmu", step="y += time(0) > 0;"), tmp_path / "m")
+    assert list(probe(model).conduct.outputs) == ["y"]
+
+
+def test_random_bytes_are_found_although_the_model_reads_the_clock(tmp_path):
+    fmu = snippets.build(tmp_path / "m.fmu", step="unsigned n; getrandom(&n, 4, 0); y = n + time(0);")
+    assert not probe(unpack(fmu, tmp_path / "m")).repeatable
 
 
 def test_a_python_model_has_one_hash_seed_in_the_probe_the_reference_and_a_fleet(tmp_path, monkeypatch):

@@ -132,7 +132,7 @@ def test_a_host_can_probe_such_models(lab):
     [("V[2] += h * (V[1] - V[2])", False), ("V[2] = 3.9 * V[2] * (1 - V[2]) + V[1] * V[1]", True)],
 )
 def test_qualify_measures_what_becomes_of_a_last_bit(lab, step, grows, monkeypatch):
-    monkeypatch.setattr(qualify.clock_seeds, "await_next_second", lambda: None)
+    monkeypatch.setattr(qualify.clocks, "await_next_second", lambda: None)
     model = lab.model("m", [var("u", 1, "input", start=0.1), Y], new="V[2] = 0.5", step=step)
     growth = dict(qualify.evidence(model, 700).growth)
     assert list(growth) == [100, 500]

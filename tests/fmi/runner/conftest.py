@@ -1,11 +1,12 @@
 import pytest
 from support import snippets
-from support.fmi import STEP_S, started, unit
+from support.fmi import DATE, STEP_S, started, unit
 
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.run.contained import ContainedGroup
 from convoy.fmi.runner import process
 from convoy.scenario.model.plan import GroupSpec
+from convoy.scenario.semantics.initialisation import Care
 
 HEADERS = "dirent dlfcn errno fenv malloc math pthread signal sys/socket sys/stat sys/time sys/shm"
 
@@ -34,10 +35,10 @@ def contained(tmp_path):
     """Starts a group in a runner, from a model or from members."""
     groups = []
 
-    def make(*members):
+    def make(*members, date=DATE):
         members = [each if isinstance(each, tuple) else unit(each) for each in members]
         spec = GroupSpec(STEP_S, tuple(each for _, each in members), 1, len(members))
-        groups.append(ContainedGroup(spec, [each for each, _ in members], tmp_path))
+        groups.append(ContainedGroup(spec, [each for each, _ in members], tmp_path, care=Care(date=date)))
         return started(groups[-1])
 
     yield make

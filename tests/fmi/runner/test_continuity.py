@@ -1,8 +1,6 @@
 """A restored instance learns nothing from its host that an uninterrupted one could not have (bug 884)."""
 
 import os
-import signal
-import time
 from resource import RLIMIT_STACK, getrlimit, setrlimit
 
 import pytest
@@ -10,7 +8,6 @@ from support.fmi import floats, pack, take
 
 from convoy.errors import Refused
 from convoy.fmi.runner import continuity
-from convoy.fmi.runner.channel import Died
 from convoy.fmi.runner.guard import Uncontained
 
 
@@ -27,34 +24,12 @@ def restored(contained, tmp_path):
     return restore
 
 
-@pytest.mark.parametrize("clock", [1, 2, 3, 4, 6, 7])
-def test_clocks_go_on_from_a_chain_of_images(model, contained, tmp_path, monkeypatch, clock):
-    """The first host has been up for a day longer, and its process is a day older."""
-    step = f"""struct timespec s; for (volatile int i = 0; i < 2e7 * u; i++) {{}}
-        clock_gettime({clock}, &s); y = s.tv_sec + 1e-9 * s.tv_nsec;"""
-    built, read = model(step=step), time.clock_gettime_ns
-    (first,) = take(group := contained(built), [0])
-    with monkeypatch.context() as patch:
-        patch.setattr(time, "clock_gettime_ns", lambda clock: read(clock) + 86_400 * 10**9)
-        group.save(tmp_path / "image")
-    times = [first + 86_400]
-    for _ in range(2):
-        (group := contained(built)).restore(tmp_path / "image")
-        times += take(group, [0, 2])
-        group.save(tmp_path / "image")
-    assert times == sorted(times) and times[1] < times[2] and times[-1] < times[0] + 60
-
-
 @pytest.mark.parametrize(
     "call",
     [
-        "getrusage(0, (void *)room)",
-        "times((void *)room)",
         "sysinfo((void *)room)",
         "syscall(204, 0, 128, room)",
         "getrlimit(RLIMIT_STACK, (void *)room)",
-        "clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, (void *)room, 0)",
-        "syscall(202, room, 137, 1, room, 0, -1)",
         'close(open("/proc/stat", 0))',
         'scandir(".", (void *)room, 0, 0)',  # bug 1263
     ],
@@ -64,24 +39,6 @@ def test_a_question_that_this_host_would_answer_otherwise_ends_it(model, restore
     group = restored(model(top, step=f"if (u) {call}; y = time(0) > 0 && !usleep(1);"))
     assert take(group, [0]) == [1]
     with pytest.raises(Uncontained, match="restored from an image"):
-        take(group, [1])
-
-
-def test_so_does_the_cpus_own_counter(model, restored):
-    group = restored(model(step="y = __builtin_ia32_rdtsc();"))
-    with pytest.raises(Died) as died:
-        take(group, [1])
-    assert died.value.exit_code == -signal.SIGSEGV
-
-
-@pytest.mark.parametrize("is_set_late", [False, True])
-def test_also_in_a_model_that_survives_its_crashes(model, restored, is_set_late):
-    """Bug 1265."""
-    top = "#include <setjmp.h>\nsigjmp_buf back; void survive(int n) { siglongjmp(back, 1); }"
-    step = "if (sigsetjmp(back, 1)) y = -1; else y = __builtin_ia32_rdtsc() > 0;"
-    setting = "signal(SIGSEGV, survive);"
-    group = restored(model(top, setting * (not is_set_late), setting * is_set_late + step))
-    with pytest.raises(Died):
         take(group, [1])
 
 
@@ -105,7 +62,7 @@ def test_cpuid_ends_it_only_on_another_kind_of_cpu(model, restored, monkeypatch,
     group = restored(built, lambda: monkeypatch.setattr(continuity, "this_cpu", int))
     group.save(tmp_path / "next"), group.restore(tmp_path / "next")
     assert take(group, [0]) == [1]
-    with pytest.raises(Died):
+    with pytest.raises(Uncontained, match="cpuid"):
         take(group, [1])
 
 
@@ -159,11 +116,6 @@ def test_so_does_a_file_of_the_hosts_that_is_not_as_it_was(model, restored, monk
 
     with pytest.raises(Uncontained, match="/etc/passwd, which is not as it was"):
         take(restored(built, elsewhere), [1])
-
-
-def test_an_image_from_the_future_is_refused(model, restored, monkeypatch):
-    with pytest.raises(Refused, match="clock is ahead"):
-        restored(model(), lambda: monkeypatch.setattr(time, "time_ns", lambda: 10**18))
 
 
 def test_it_keeps_its_umask_and_its_scouts(model, restored):

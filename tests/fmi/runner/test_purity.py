@@ -34,9 +34,6 @@ def watched(model, contained):
 @pytest.mark.parametrize(
     "truth",
     [
-        "time(0) >= 1700000000",
-        "!gettimeofday(&at, 0) && at.tv_sec >= 1700000000",
-        "clock() > 0",
         "getpid() > 1",
         "getrandom(&s, 8, 0) == 8",
         'read(open("/dev/urandom", 0), &s, 8) == 8',
@@ -87,23 +84,18 @@ def test_it_falls_when_another_program_has_harmed_a_file_that_it_opens(watched, 
     assert take(group, [0]) == [0] and group.purity_problem
 
 
-TRAPPED = [
-    '__asm__ volatile("rdtsc" ::: "eax", "edx");',
-    '__asm__ volatile("cpuid" ::: "eax", "ebx", "ecx", "edx");',
-]
+CPUID = '__asm__ volatile("cpuid" ::: "eax", "ebx", "ecx", "edx");'
 
 
-@pytest.mark.parametrize("deed", TRAPPED)
 @pytest.mark.parametrize("start", ["", "signal(SIGSEGV, _exit);"])
-def test_a_trapped_instruction_costs_only_the_class(watched, deed, start):
-    group = watched(f"if (u) {{ {deed} }} y = signal(SIGSEGV, _exit) == _exit;", start=start)
+def test_cpuid_costs_only_the_class(watched, start):
+    group = watched(f"if (u) {{ {CPUID} }} y = signal(SIGSEGV, _exit) == _exit;", start=start)
     assert take(group, [0]) == [bool(start)] and group.purity_problem is None
-    assert take(group, [1, 1]) == [1, 1] and "rdtsc or cpuid" in group.purity_problem
+    assert take(group, [1, 1]) == [1, 1] and "cpuid" in group.purity_problem
 
 
-@pytest.mark.parametrize("deed", TRAPPED)
-def test_after_a_restore_it_is_not_carried_out(watched, tmp_path, deed):
-    group = watched(deed, start="signal(SIGSEGV, _exit);")
+def test_after_a_restore_it_is_not_carried_out(watched, tmp_path):
+    group = watched(CPUID, start="signal(SIGSEGV, _exit);")
     group.save(tmp_path / "image"), group.restore(tmp_path / "image")
     with pytest.raises(Uncontained):
         take(group, [1])
@@ -113,12 +105,12 @@ def test_after_a_restore_it_is_not_carried_out(watched, tmp_path, deed):
     "deed",
     [
         'dlopen("libresolv.so.2", RTLD_NOW);',  # it could ask for a variable that the runner lacks
-        "clockid_t id; pthread_getcpuclockid(pthread_self(), &id), clock_gettime(id, (void *)&at);",
+        "pthread_getaffinity_np(pthread_self(), sizeof s, (void *)&s);",
     ],
 )
 def test_nor_is_what_has_no_true_answer_there_even_once_the_class_has_fallen(watched, deed):
     with pytest.raises(Uncontained):
-        take(watched(f"time(0); {deed}"), [1])
+        take(watched(f"getpid(); {deed}"), [1])
 
 
 @pytest.mark.parametrize(
@@ -189,7 +181,8 @@ def test_a_stretch_ends_in_the_same_memory_whatever_else_its_copy_did(watched, t
     ("step", "problem"),
     [
         ('printf("%g", y += u);', None),
-        ("time(0);", "it calls time"),
+        ('time(0); __asm__ volatile("rdtsc" ::: "eax", "edx");', None),
+        ("getpid();", "it calls getpid"),
         ('if (t > 1e9) y = !getenv("A");', "it uses getenv"),
         ("signal(SIGINT, _exit);", "it uses signal"),  # bug 1640
         ("sigaction(SIGCONT, &(struct sigaction){_exit}, 0);", "it uses sigaction"),
@@ -198,7 +191,7 @@ def test_a_stretch_ends_in_the_same_memory_whatever_else_its_copy_did(watched, t
             (f'if (t > 1e9) __asm__("{code}");', "its code may ask the CPU for random numbers")
             for code in ("rdrand %eax", "xbegin 1f; 1:", "mov $0x7b, %eax; lsl %eax, %eax")
         ),
-        (f"if (!t) {TRAPPED[0]}", "it uses rdtsc or cpuid, or crashes"),
+        (f"if (!t) {CPUID}", "it uses cpuid, or crashes"),
     ],
 )
 def test_a_probe_says_why_a_contained_model_is_not_pure(model, step, problem):

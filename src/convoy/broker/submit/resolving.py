@@ -24,6 +24,7 @@ from convoy.scenario.model import limits
 from convoy.scenario.model.definition import Scenario, at
 from convoy.scenario.model.interface import CELL_BYTES, Interface
 from convoy.scenario.model.plan import Group, GroupSpec, Plan, UnitSpec
+from convoy.scenario.resolve import dates
 from convoy.scenario.resolve.cases import Cases
 from convoy.scenario.resolve.implied_units import ImpliedUnits
 from convoy.scenario.resolve.resolver import notes, resolve_all
@@ -190,9 +191,10 @@ class _Resolver:
                 with at(scenario.origin):
                     raise Refused(unoffered.explain(lacking, self._order.unoffered[lacking]))
             offered += [_named(model) for model in sorted({*models, *self._order.others} - wanted)]
-        return _with_needs(
-            resolve_all([scenario], offered, self._order.costs_s, self._implied)[0], scenario, offered
-        ), offered
+        (plan,) = resolve_all([scenario], offered, self._order.costs_s, self._implied)
+        if self._order.batch:
+            plan = dates.dated(plan, offered, int(self._order.submitted_at))
+        return _with_needs(plan, scenario, offered), offered
 
 
 def _groups(runs: Iterator[_Run], count: int, limit_bytes: int) -> Iterator[list[_Run]]:

@@ -1,6 +1,7 @@
 """`convoy reference`."""
 
 import os
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -36,6 +37,15 @@ def reference(
         ),
     ] = HANG_TIMEOUT_S,
     once: Annotated[bool, typer.Option("--once", help="Do not check that models repeat themselves.")] = False,
+    date: Annotated[
+        datetime | None,
+        typer.Option(
+            "--date",
+            formats=["%Y-%m-%d", "%Y-%m-%dT%H:%M:%S", "%Y-%m-%dT%H:%M:%S%z"],
+            metavar="DATE",
+            help="What models' clocks show at the start, as a result's manifest has it [default: now].",
+        ),
+    ] = None,
     shared: model_access.SharedPaths = None,
     forward: model_access.Forward = None,
     absent: model_access.Absent = None,
@@ -78,6 +88,7 @@ def reference(
         hang_timeout_s,
         jobs,
         replace(model_access.from_options(shared, forward, absent, network), images=not once),
+        _seconds(date) if date else None,
     ) as results:
         show_notes([*dict.fromkeys(said for result in results for said in result.plan.stated.remarks)])
         at_once = jobs or len(os.sched_getaffinity(0))
@@ -88,6 +99,13 @@ def reference(
         else:
             written = in_parallel(write, results, paths, at_once=at_once)
     report_written(written, output, as_json)
+
+
+def _seconds(date: datetime) -> int:
+    """Since 1970. A date that names no zone is in UTC."""
+    if (seconds := int(date.replace(tzinfo=date.tzinfo or UTC).timestamp())) <= 0 or date.year > 9000:
+        raise Refused(f"--date: {date:%Y-%m-%d} is out of range; give a date between 1970-01-02 and 9000")
+    return seconds
 
 
 def _write_table(results: list["Result"], output: Path, at_once: int) -> list["Written"]:

@@ -71,6 +71,7 @@ class Manifest(Struct, kw_only=True):
     state: State = "finished"
     error: str | None = None
     warnings: dict[str, Warnings] = {}  # by unit, over the whole run and not only the selection
+    date: str | None = None  # at which its contained models' clocks began; see `convoy reference --date`
 
     def to_json(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self))

@@ -19,6 +19,7 @@ from convoy.client.results.selection import Selection
 from convoy.errors import ConvoyError, Unavailable
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
+from convoy.scenario.resolve import dates
 from convoy.scenario.semantics.table_sampling import all_rows
 from convoy.wire.messages.status import State, Warnings
 
@@ -125,6 +126,7 @@ class Result:
             state=self.state,
             error=self.error,
             warnings=self._warnings(),
+            date=dates.as_text(self.plan.date) if self.plan.date else None,
         )
 
     def table(self) -> pa.Table:

@@ -206,7 +206,7 @@ class Pilots:
                 for run in self._client.status(batch.id, brief=True) if len(found) < len(wanted) else ():
                     if run.state == "finished" and run.name in wanted and run.name not in found:
                         scenario, plan = wanted[run.name]
-                        if self._client.job(run.id).plan == plan:
+                        if replace(self._client.job(run.id).plan, date=plan.date) == plan:
                             (pilot := Pilot(self._client, scenario, run)).rows(plan)
                             found[run.name] = pilot
         return found

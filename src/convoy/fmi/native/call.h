@@ -49,8 +49,8 @@ void loop_free(Loop *);
 /* warnings.c */
 Command give_warned_steps, warning_texts;
 
-/* runner/stack.c */
-Command shift_runner;
+/* runner/stack.c and runner/clock.c */
+Command shift_runner, set_date;
 
 /* saver.c */
 Command serialize;

@@ -249,6 +249,7 @@ static const struct {
     {"close", close_units},
 #ifdef RUNNER
     {"shift", shift_runner},
+    {"date", set_date},
 #endif
 };
 

@@ -21,7 +21,9 @@
 #include <sys/param.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <time.h>
 
+#include "../runner/clock.h"
 #include "neighbours.h"
 #include "own_call.h"
 
@@ -69,6 +71,8 @@ static long stat_as_statx(long folder, long path, int flags, struct statx *to) {
 }
 
 static long call(long number, long a, long b, long c, long d, long e, long f) {
+    long told;
+    if (f != OWN_CALL_MARK && clock_answer(number, a, b, c, &told)) return with_errno(told);
     if (f != OWN_CALL_MARK) switch (number) {
         case SYS_statx: return with_errno(stat_as_statx(a, b, c, (void *)e));
         case SYS_getdents64: return with_errno(list_folder(a, b, c));
@@ -96,6 +100,11 @@ static void find_restorer(void) {
     sigaction(SIGURG, &(struct sigaction){0}, NULL);
     OWN_CALL(SYS_rt_sigaction, SIGURG, &(Action){0}, &set, SIGNAL_SET_BYTES);
     libcs_restorer = set.restorer;
+}
+
+static int our_clock_nanosleep(clockid_t clock, int flags, const struct timespec *time, struct timespec *left) {
+    int before = errno, error = call(SYS_clock_nanosleep, clock, flags, (long)time, (long)left, 0, 0) ? errno : 0;
+    return errno = before, error;
 }
 
 /* Each of the host's variables lies in the first stack, after a mark; see runner/variables.py. */
@@ -174,10 +183,13 @@ static void prepare(void) {}
     X(chmod, call, chmod, a, b) X(fchmod, call, fchmod, a, b)                                                           \
     X(mmap, call, mmap, a, b, (int)c, (int)d, (int)e, f) X(mremap, call, mremap, a, b, c, (int)d, (int)d & ~MREMAP_MAYMOVE ? e : 0)
 
-#ifdef RUNNER /* The guard answers these, so a signal can interrupt them. */
+#ifdef RUNNER /* The guard answers the first of these, so a signal can interrupt them. runner/clock.c answers the rest. */
 #define MORE_CALLS(X) X(getpid, call, getpid, 0) X(getuid, call, getuid, 0) X(geteuid, call, geteuid, 0) X(uname, call, uname, a) \
-    X(statx, call, statx, a, b, c, d, e)
-#define OTHER_CALLS(X) X(getenv) X(sigaction) X(syscall)
+    X(statx, call, statx, a, b, c, d, e)                                                                                 \
+    X(clock_gettime, call, clock_gettime, a, b) X(clock_getres, call, clock_getres, a, b) X(time, call, time, a)         \
+    X(gettimeofday, call, gettimeofday, a, b) X(times, call, times, a) X(getrusage, call, getrusage, a, b)               \
+    X(sysinfo, call, sysinfo, a) X(nanosleep, call, nanosleep, a, b)
+#define OTHER_CALLS(X) X(getenv) X(sigaction) X(syscall) X(clock_nanosleep)
 #else
 #define MORE_CALLS(X)                                                                                                    \
     X(dup, call, dup, a) X(pipe, call, pipe2, a) X(pipe2, call, pipe2, a, b) X(eventfd, call, eventfd2, a, b)           \

@@ -118,6 +118,7 @@ typedef struct {
     Surroundings own;
     uint64_t outer_float_modes;
     int error_number; /* its errno */
+    int64_t clock_lead_ns; /* over simulated time, from its readings and sleeps; see runner/clock.c */
     char *random_state; /* the one in `own`, unless the model has given another to initstate */
     char *outer_random_state;
     Warnings warnings;
@@ -192,6 +193,11 @@ typedef struct {
 } Loop;
 
 /* unit.c: the FMI calls. All of a model's code runs between unit_enter and unit_leave. */
+typedef struct {
+    Loop *loop;
+    Unit *unit; /* NULL between two calls of a model */
+} Running;
+extern Running running;
 void unit_enter(Loop *, Unit *);
 void unit_leave(Loop *, Unit *);
 bool unit_fail(Loop *, Unit *, const char *kind, const char *format, ...)

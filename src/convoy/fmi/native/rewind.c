@@ -16,6 +16,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "../runner/clock.h"
 #include "scout.h"
 
 enum {
@@ -66,6 +67,7 @@ static void keep(Page page) {
 }
 
 static void on_fault(int signal, siginfo_t *fault, void *context) {
+    if (clock_answer_trap(context)) return; /* its tick may fault too, hence SA_NODEFER */
     uintptr_t start = page_of((uintptr_t)fault->si_addr);
     for (Mapping *m = tracker->mappings; m < tracker->mappings + tracker->mapping_count; m++) {
         if (start < m->start || start >= m->end) continue;
@@ -110,7 +112,7 @@ static void steady_the_heap(void) {
 static bool catch_faults(void) {
     struct { void *handler; long flags, restorer, mask; } action;
     if (OWN_CALL(SYS_rt_sigaction, SIGSEGV, NULL, &action, sizeof action.mask)) return false;
-    action.handler = on_fault, action.flags |= SA_SIGINFO | SA_ONSTACK;
+    action.handler = on_fault, action.flags |= SA_SIGINFO | SA_ONSTACK | SA_NODEFER;
     return !OWN_CALL(SYS_rt_sigaction, SIGSEGV, &action, NULL, sizeof action.mask);
 }
 

@@ -12,6 +12,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "../runner/clock.h"
 #include "scout.h"
 
 enum {
@@ -38,13 +39,16 @@ void scout_end(Ending ending, int64_t detail) {
     _exit(0);
 }
 
-static void on_crash(int signal) { scout_end(CRASHED, signal); }
+static void on_crash(int signal, siginfo_t *facts, void *context) {
+    if (signal != SIGSEGV || !clock_answer_trap(context)) scout_end(CRASHED, signal);
+}
 
 /* The worker's handlers make no sense here, and a crash on a wild guess deserves no core dump. */
 static void replace_signal_handlers(void) {
     for (int number = 1; number < NSIG; number++) signal(number, SIG_DFL);
+    const struct sigaction ending = {.sa_sigaction = on_crash, .sa_flags = SA_SIGINFO};
     const int crashes[] = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGABRT};
-    for (size_t i = 0; i < sizeof crashes / sizeof *crashes; i++) signal(crashes[i], on_crash);
+    for (size_t i = 0; i < sizeof crashes / sizeof *crashes; i++) sigaction(crashes[i], &ending, NULL);
     sigset_t none;
     sigemptyset(&none);
     sigprocmask(SIG_SETMASK, &none, NULL);

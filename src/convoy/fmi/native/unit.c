@@ -49,7 +49,10 @@ static FMI void log2_(void *environment, const char *name, Status status, const 
     log3(environment, status, category, message);
 }
 
+Running running;
+
 void unit_enter(Loop *loop, Unit *unit) {
+    running = (Running){loop, unit};
     loop->progress->calls++;
     loop->progress->unit_index = loop->first_index + unit->index;
     place_enter(unit->place, loop->phase == STEPPING);
@@ -65,6 +68,7 @@ void unit_leave(Loop *loop, Unit *unit) {
     unit->own.float_modes = float_modes();
     if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->outer_float_modes);
     unit->random_state = setstate(unit->outer_random_state);
+    running.unit = NULL;
     own_names_follow_up();
     loop->progress->unit_index = -1;
 }

@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct, field
 
-from convoy.scenario.model.interface import Timing, Variable
+from convoy.scenario.model.interface import DATE_DAYS, Timing, Variable
 
 Stamp = tuple[tuple[int, int, int], int] | None  # of a file that is there: inode, size and time; checksum
 
@@ -63,6 +63,7 @@ class Access(Struct, frozen=True, omit_defaults=True):
     network: Network | None = None  # None is "own", but its owner has not said so
     unconfined: bool = False  # it may run where namespaces are refused
     images: bool = True  # it lives in a runner if it is contained
+    date_days: int = DATE_DAYS  # how old a date a new run may show it
     compute_once: bool = False  # if it is pure
     absent: tuple[str, ...] = ()  # servers that they may look for in vain, as sandbox/calls.py names them
 
@@ -95,6 +96,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     is_pure: bool = False  # so far as its probe showed. Its runner is then watched
     needs_tool: bool = False
     own_process: str | None = None  # why no other unit may be in the process of one of its units
+    may_read_clock: bool = False  # by its code. Only in a runner is that clock the run's
     uses_events: bool = False
     discrete: tuple[str, ...] = ()  # set only when they change, and then in event mode if it uses that
     version: str = ""

@@ -12,6 +12,7 @@ from convoy.errors import Refused
 from convoy.fmi.package import archive, binary, checksums, variables
 from convoy.fmi.package.description import Declared, Description
 from convoy.fmi.package.model import Model
+from convoy.fmi.probe import clocks
 from convoy.fmi.sandbox import sharing
 from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.scenario.model import measures
@@ -37,7 +38,7 @@ def unpack(fmu: Path, folder: Path, text_bytes: int = 256, wine: bool = False) -
             archive.extract(file, folder)
         model = _describe(fmu.stem, sha256, folder, text_bytes, wine)
         model = replace(model, stock=checksums.take_stock(folder, fmu, model.binary.path))
-        return replace(model, own_process=sharing.obstacle(model))
+        return replace(model, own_process=sharing.obstacle(model), may_read_clock=clocks.may_be_read(model))
     except (ValueError, OSError) as error:
         shutil.rmtree(folder)
         problem = f"cannot unpack it: {error.strerror or error}" if isinstance(error, OSError) else error

@@ -6,6 +6,7 @@ place. So every restore here happens in a process that was started anew.
 
 import math
 import tempfile
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -14,17 +15,18 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.fmi.package.model import Model
-from convoy.fmi.probe import clock_seeds
+from convoy.fmi.probe import clocks
 from convoy.fmi.probe.trial import Outcome, Pass, Task, has_range
 from convoy.fmi.probe.trial_processes import Processes
 from convoy.fmi.run import contained
 from convoy.fmi.runner import purity
 from convoy.fmi.sandbox import confinement
 from convoy.fmi.sandbox.host_libraries import COMPARED_STEPS, Conduct
-from convoy.scenario.model.interface import PROBED_STEPS, SCOUT_DIFFERS, ProbedStart
+from convoy.scenario.model.interface import DAY_S, PROBED_STEPS, SCOUT_DIFFERS, ProbedStart
 
 NOT_DECLARED = "it does not declare that it can serialise its state"
 _FOLLOWED_STEPS = (100, 500)
+_OTHER_DATE_S = 400 * DAY_S + 3661  # two dates so far apart have no field in common
 
 
 class Probe(Struct, frozen=True):
@@ -81,7 +83,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
             return trials.with_calls(first, _verdict(first, first, first.problem))
         plain = Pass(max(first.rows), scouts=True)
         saved = saving[0].saved if saving else {}
-        second, *restored = trials.run_later(plain, *(Pass(plain.steps, restore_from=step) for step in saved))
+        second, *restored = trials.run_again(plain, *(Pass(plain.steps, restore_from=step) for step in saved))
         restores = [
             Restore(*state, _difference(first, one))
             for state, one in zip(saved.items(), restored, strict=True)
@@ -94,16 +96,15 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
             second.scouts_off = trials.run(plain)[0].scouts_off
         start: ProbedStart = "" if trials.late else "told_stop" if trials.stop_step else "plain"
         verdict = trials.with_calls(first, _verdict(first, second, problem or cut_short))
+        verdict = trials.in_runner(first, verdict)
         # A passing trouble may have been what changed its inputs or its start.
         usual = start == "plain" and trials.varies == bool(model.inputs)
         if first.conduct and second.conduct and first.conduct.loads_like(second.conduct):
             outputs = (
                 first.conduct.outputs if usual and first.conduct.outputs == second.conduct.outputs else {}
             )
-            verdict = replace(verdict, conduct=replace(first.conduct, outputs=outputs))
-        return replace(
-            trials.in_runner(first, verdict), start=start, differing=trials.differing(first, verdict)
-        )
+            verdict = replace(verdict, conduct=replace(first.conduct, outputs=trials.undated(outputs)))
+        return replace(verdict, start=start, differing=trials.differing(first, verdict))
 
 
 def evidence(
@@ -115,7 +116,7 @@ def evidence(
         trials.sweeps = any(map(has_range, model.inputs))
         (first,) = trials.baseline(Pass(steps, budget_s=budget_s))
         steps = max(first.rows, default=0)
-        (second,) = trials.run_later(Pass(steps, scouts=True))
+        (second,) = trials.run_again(Pass(steps, scouts=True))
         restores: list[Restore] = []
         restore_problem: str | None = first.problem if model.can_serialize else NOT_DECLARED
         if model.can_serialize and steps:
@@ -126,7 +127,8 @@ def evidence(
         scouts_off = second.problem or second.scouts_off
         growth = trials.growth(steps) if verdict.repeatable and not scouts_off else ()
         needs = bool(trials.stop_step), trials.late
-        verdict = replace(trials.in_runner(first, verdict), differing=trials.differing(first, verdict))
+        verdict = trials.in_runner(first, verdict)
+        verdict = replace(verdict, differing=trials.differing(first, verdict))
         scouts_off = scouts_off if verdict.images_problem else verdict.scouts_problem
         return Evidence(verdict, steps, step_s, trials.varies, tuple(restores), scouts_off, growth, *needs)
 
@@ -164,9 +166,9 @@ class _Trials:
     """Runs one model's trials, each in a new process."""
 
     def __init__(self, model: Model, step_s: float, processes: Processes) -> None:
-        self._model = replace(
-            model, is_contained=False, is_pure=False
-        )  # as an earlier probe may have found it
+        self._model = replace(model, is_contained=False, is_pure=False)  # whatever an earlier probe found
+        self._contained: Model | None = None  # once it has passed in a runner
+        self._date = int(time.time())
         self._step_s = step_s
         self._processes = processes
         self.varies = bool(model.inputs)
@@ -228,7 +230,7 @@ class _Trials:
         if verdict.repeatable or len(self._model.outputs) < 2:
             return ()
         one = Pass(min(max(first.rows), PROBED_STEPS), by_output=True)
-        ((earlier,), (later,)) = self.run(one), self.run_later(one)
+        ((earlier,), (later,)) = self.run(one), self.run_again(one)
         names = tuple(name for name, found in earlier.outputs.items() if later.outputs.get(name) != found)
         return names if len(names) < len(earlier.outputs) else ()
 
@@ -241,32 +243,58 @@ class _Trials:
         ]
 
     def in_runner(self, first: Outcome, verdict: Probe) -> Probe:
-        """Adds whether it gives the same rows in a runner, and then from an image. Call it last."""
+        """Adds whether it gives the same rows in a runner, and then from an image."""
         if problem := contained.obstacle(self._model):
             return replace(verdict, images_problem=problem)
-        if not (first.rows and verdict.repeatable):
+        if not (first.rows and (verdict.repeatable or self._model.may_read_clock)):
             return verdict
-        one = Pass(max(first.rows), save_at=(50,), scouts=True)
+        expected = first if verdict.repeatable else None
         impurity = purity.obstacle(self._model)
-        self._model = replace(self._model, is_contained=True, is_pure=not impurity)
-        (saving,) = self.run(one)
-        if (problem := _difference(first, saving)) and not impurity:  # it may only have met a trap
-            self._model, impurity = replace(self._model, is_pure=False), problem
-            (saving,) = self.run(one)
-            problem = _difference(first, saving)
+        model = replace(self._model, is_contained=True, is_pure=not impurity)
+        saving, problem = self._try_runner(model, max(first.rows), expected)
+        if problem and not impurity:  # it may only have met a trap
+            model, impurity = replace(model, is_pure=False), problem
+            saving, problem = self._try_runner(model, max(first.rows), expected)
+        if problem and not verdict.repeatable:
+            return verdict
+        if not verdict.repeatable:
+            verdict = replace(verdict, repeatable=True, restore_problem="its outputs depend on its clock")
+        self._contained = None if problem else model
         verdict = replace(verdict, purity_problem=impurity or problem or saving.purity_problem)
         scouts_problem = verdict.scouts_problem if problem else saving.scouts_off
         return replace(verdict, images_problem=problem, scouts_problem=scouts_problem)
 
-    def run_later(self, *passes: Pass) -> list[Outcome]:
-        """In another second than all trials so far, so that a model which is seeded by the clock differs."""
-        clock_seeds.await_next_second()
+    def _try_runner(self, model: Model, steps: int, expected: Outcome | None) -> tuple[Outcome, str | None]:
+        """Outside a runner it had the host's clock. If that may be why it differs, two runners must agree."""
+        (saving,) = self._run(model, Pass(steps, save_at=(50,), scouts=True))
+        if expected and not ((problem := _difference(expected, saving)) and model.may_read_clock):
+            return saving, problem
+        return saving, saving.problem or _difference(saving, *self._run(model, Pass(steps), shift=1))
+
+    def undated(self, outputs: dict[str, int]) -> dict[str, int]:
+        """Those that no date changes. They go into its platform, which must be the same tomorrow."""
+        if not (outputs and (model := self._contained) and model.may_read_clock):
+            return outputs
+        (earlier,) = self._run(model, Pass(COMPARED_STEPS), age_s=_OTHER_DATE_S)
+        then = earlier.conduct.outputs if earlier.conduct else outputs  # its licence may be younger
+        return {name: checksum for name, checksum in outputs.items() if then.get(name) == checksum}
+
+    def run_again(self, *passes: Pass) -> list[Outcome]:
+        """A model that may be open waits for another second, so that a seed from the host's clock shows."""
+        model = self._model
+        if model.may_read_clock and (model.own_process or contained.obstacle(model)):
+            clocks.await_next_second()
         return self.run(*passes)
 
     def run(self, *passes: Pass, must_watch: bool = False) -> list[Outcome]:
-        """The passes, one after another, each in a new process."""
-        task = Task(self._model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)
-        return self._processes.run(replace(task, must_watch=must_watch), passes)
+        """The passes, one after another, each in a new process and outside a runner."""
+        return self._processes.run(replace(self._task(self._model), must_watch=must_watch), passes)
+
+    def _run(self, model: Model, one: Pass, age_s: int = 0, shift: int = 0) -> list[Outcome]:
+        return self._processes.run(replace(self._task(model), date=self._date - age_s, shift=shift), [one])
+
+    def _task(self, model: Model) -> Task:
+        return Task(model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)
 
 
 @contextmanager

@@ -11,7 +11,7 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run import leave, state
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.homes import InRunner
-from convoy.fmi.run.loop import shift_addresses
+from convoy.fmi.run.loop import set_date, shift_addresses
 from convoy.fmi.runner import image
 from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.image import NoImage
@@ -57,13 +57,16 @@ class ContainedGroup(Group):
     ) -> None:
         """A bare one has its files laid out, but loads no model. It can only `restore`."""
         guarded = list(map(leave.guarded_inputs, spec.units, models))
-        self._identity = state.identity(spec) + msgspec.msgpack.encode(guarded)
+        date = care.date if care else None
+        self._identity = state.identity(spec) + msgspec.msgpack.encode((guarded, date))
         self._progress_fd = -1 if progress_fd is None else progress_fd
         is_watched = all(model.is_pure for model in models)
-        self._home = InRunner(work_dir, self._progress_fd, is_watched, is_bare)
+        self._home = InRunner(work_dir, self._progress_fd, is_watched, is_bare, date)
         try:
             if shift:
                 shift_addresses(self._home, shift)
+            if date:
+                set_date(self._home, date, spec.step_s)
             super().__init__(spec, models, self._home, progress_fd, care, first_index)
         except BaseException:
             self._home.close()
@@ -91,7 +94,7 @@ class ContainedGroup(Group):
         contents = image.read(path)
         note = msgspec.msgpack.decode(contents.note, type=_Note)
         if note.identity != self._identity:
-            raise Refused(f"{path}: this is not an image of this group under its present `paths`")
+            raise Refused(f"{path}: this is not an image of this group under its present date and `paths`")
         self._scouts.drop()
         self._home.restore(path, contents)
         if not self.purity_problem and (note.memory_sum is None or note.memory_sum != self.memory_sum()):

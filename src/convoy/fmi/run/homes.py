@@ -93,10 +93,13 @@ class InRunner:
 
     progress_address = script.PROGRESS_AT
 
-    def __init__(self, work_dir: Path, progress_fd: int, is_watched: bool, is_bare: bool) -> None:
+    def __init__(
+        self, work_dir: Path, progress_fd: int, is_watched: bool, is_bare: bool, date: int | None
+    ) -> None:
         """A bare one has no runner until it is restored. An image has all that commands would have made."""
         self._work_dir = work_dir
         self._progress_fd = progress_fd
+        self._date = date
         self._checksums = Checksums()
         self._models: list[Model] = []
         self._folder = self._new_folder()
@@ -133,7 +136,7 @@ class InRunner:
         return own._replace(folder=folder, resources=resources, library=library)
 
     def _brief(self, runner: Runner) -> None:
-        runner.hide(self._is_hidden)
+        runner.brief(self._is_hidden, self._date)
         runner.purity.files = self._checksums.pristine
 
     def _is_hidden(self, path: str) -> bool:

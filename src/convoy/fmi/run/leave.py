@@ -21,7 +21,7 @@ def guarded_inputs(unit: UnitSpec, model: Model) -> list[str]:
 
 def of(unit: UnitSpec, model: Model) -> tuple[list[str], Access | None]:
     """If this changes, it must be rebuilt. A model that may share a process can reach nothing in any case."""
-    reach = replace(model.access, images=True, compute_once=False) if model.own_process else None
+    reach = replace(model.access, images=True, date_days=0, compute_once=False) if model.own_process else None
     return guarded_inputs(unit, model), reach
 
 
@@ -73,3 +73,8 @@ def runner_obstacle(model: Model) -> str | None:
         # It may write there only as it is terminated, when it is too late to start it again.
         return "its policy has `shared_paths`"
     return None
+
+
+def needs_runner(model: Model) -> bool:
+    """Whether it keeps its runner beside an open unit, as it has the run's clock only there."""
+    return model.is_contained and model.may_read_clock and not runner_obstacle(model)

@@ -82,6 +82,11 @@ def shift_addresses(runner: Process, shift: int) -> None:
     _reply(runner.ask(_encode(("shift", shift)), False))
 
 
+def set_date(runner: Process, date: int, step_s: float) -> None:
+    """What its models' clocks show at row 0, and how far each step moves them. Legal before it has a loop."""
+    _reply(runner.ask(_encode(("date", date, round(min(step_s * 1e9, 2**62)))), False))
+
+
 class Loop:
     """One group's units, first put together, then initialised, and then stepped."""
 

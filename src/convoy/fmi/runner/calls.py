@@ -26,17 +26,19 @@ NUMBERS = {name: int(number) for name, number in (entry.split("=") for entry in 
 _NAMES = {number: name for name, number in NUMBERS.items()}
 
 # These never leave the kernel. A descriptor was judged when it was made, and native/trouble.c sees errors.
+# None tells the time: clock.c answers those before they come to the kernel.
 ALLOWED = """
-    read write writev clock_gettime fchdir readv pread64 pwrite64 lseek fsync fdatasync ftruncate
+    read write writev fchdir readv pread64 pwrite64 lseek fsync fdatasync ftruncate
     mprotect munmap mremap brk rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack restart_syscall
-    futex set_robust_list set_tid_address exit exit_group
-    gettimeofday time clock_getres getrusage times nanosleep clock_nanosleep sched_yield
+    set_robust_list set_tid_address exit exit_group clock_getres nanosleep sched_yield
     getrandom sysinfo sched_getaffinity getcpu umask sendfile copy_file_range fadvise64
 """
 _MAPPING_KINDS = 0x4014F  # shared or private, of huge pages, growing, or at a low address
 # So with these, if an argument has one of some values under a mask.
 ALLOWED_IF = {
     "mmap": (3, _MAPPING_KINDS, [mmap.MAP_PRIVATE]),
+    "futex": (1, 0x7F, [1, 10]),  # to wake. With one thread, only the host's clock could end a wait
+    "clock_nanosleep": (1, 0xFFFFFFFF, [0]),  # for a span, and not until a time
     "madvise": (2, 0xFFFFFFFF, [0, 3, 4, 14, 15]),  # MADV_DONTNEED, and hints
     "fcntl": (1, 0xFFFFFFFF, [fcntl.F_GETFD, fcntl.F_SETFD, fcntl.F_GETFL, fcntl.F_SETFL]),
     "ioctl": (1, 0xFFFFFFFF, [0x5401, 0x802C542A]),  # "is this a terminal?"

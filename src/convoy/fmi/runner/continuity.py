@@ -1,14 +1,12 @@
 """Lets a restored instance learn nothing from its host that an uninterrupted one could not have.
 
-Its CPU and monotonic clocks go on from the image's, as after a suspend. Any other question whose answer
-may have changed with the host is not answered: the instance is ended, and replays from step 0.
+A question whose answer may have changed with the host is not answered: the instance is ended, and replays
+from step 0. Its clocks are no such question, as they are in its memory (clock.c).
 """
 
 import mmap
 import os
 import stat
-import struct
-import time
 from functools import cache
 
 import xxhash
@@ -17,16 +15,12 @@ from msgspec import Struct
 from convoy.errors import Refused
 from convoy.fmi._native import cpuid
 from convoy.fmi.package.checksums import MODIFIED_NS
-from convoy.fmi.runner import bpf, faults
+from convoy.fmi.runner import bpf
 from convoy.fmi.runner.own_folder import Checksums
 from convoy.fmi.sandbox import trouble
 
-_WALL_CLOCKS = (0, 5)  # CLOCK_REALTIME, and its coarse form
-_CPU_CLOCKS = (2, 3)  # of the process, and of its one thread
-_HOST_CLOCKS = (1, 4, 6, 7)  # the three monotonic ones, and CLOCK_BOOTTIME
-_OWN_CPU_CLOCK = -6  # as clock_getcpuclockid(0) makes it
-_OF_THE_HOST = ("getrusage", "times", "sysinfo", "sched_getaffinity", "getcpu", "prlimit64")
-_TIMER_ABSTIME, _FUTEX_WAIT_BITSET, _FUTEX_COMMAND = 1, 9, 0x17F  # with FUTEX_CLOCK_REALTIME it is another
+# The order of a folder's entries follows the file system, and how they were made.
+_OF_THE_HOST = ("sysinfo", "sched_getaffinity", "getcpu", "prlimit64", "getdents64")
 _EVER_CHANGING = ("/proc/", "/sys/")
 # From this size, some kernels and file systems move a mapping to where a huge page would begin.
 ALIGNED_BYTES = (2 << 20) - mmap.PAGESIZE
@@ -35,7 +29,6 @@ _FIRST_LEAVES = 0, 1 << 30, 2 << 30  # of `cpuid`: basic, the hypervisor's and e
 _MOST_LEAVES, _MOST_PARTS = 48, 6
 _MOST_FILES = 10_000
 _CHANGED = (-1,)  # in place of the state of a file that is no longer as the instance first found it
-_TIME = struct.Struct("qq")
 
 
 class Broken(Exception):
@@ -45,7 +38,7 @@ class Broken(Exception):
 class Readings(Struct, array_like=True):
     """What an instance may have learnt of its host, by the time of an image."""
 
-    clocks_ns: dict[int, int]
+    unused: dict[int, int]  # images of 0.6.0 have their clocks here
     files: dict[bytes, tuple[int, ...]] | None  # None if they are too many
     cpu: int  # a digest of what `cpuid` said where it was born
     kernel: str  # the release there
@@ -61,16 +54,11 @@ def _lying_alike(readings: Readings) -> int:
 
 def filter_for(readings: Readings) -> bytes:
     """Goes before the guard's filter, which gets each call that this one does not send to the guard."""
-    wall, coarse = (bpf.equals(_LOW[0], clock) for clock in _WALL_CLOCKS)
     alike = _lying_alike(readings)
     return bpf.unless(
         bpf.IS_OURS,
         bpf.on(_OF_THE_HOST, _NOTIFY),
-        bpf.on(["clock_nanosleep"], bpf.when(bpf.has_bits(_LOW[1], _TIMER_ABSTIME), _NOTIFY)),
-        bpf.on(["futex"], bpf.when(bpf.equals(_LOW[1], _FUTEX_WAIT_BITSET, _FUTEX_COMMAND), _NOTIFY)),
-        bpf.on(["clock_gettime"], bpf.unless(wall, bpf.unless(coarse, _NOTIFY))),
         bpf.on(["lseek"], bpf.when(bpf.at_least(_LOW[2], os.SEEK_DATA), _NOTIFY)),
-        faults.FILTER,
         bpf.on(["mmap"], bpf.unless(bpf.has_bits(_LOW[3], alike), bpf.from_size(1, ALIGNED_BYTES))),
         b"" if alike & mmap.MAP_ANONYMOUS else bpf.on(["mremap"], bpf.from_size(2, ALIGNED_BYTES)),
     )
@@ -91,9 +79,7 @@ def can_trap_cpuid() -> bool:
 
 
 def check(readings: Readings) -> None:
-    """Raises Refused. The wall clock is the one clock that is always given as the host has it."""
-    if time.time_ns() < readings.clocks_ns[_WALL_CLOCKS[0]]:
-        raise Refused("the image is from a host whose clock is ahead")
+    """Raises Refused."""
     if readings.cpu != this_cpu() and not can_trap_cpuid():
         raise Refused("the image is from another kind of CPU, and this one cannot trap `cpuid`")
 
@@ -118,13 +104,6 @@ class Continuity:
         """`before` is from the image, if the runner is a restored one."""
         self._pid, self._before, self._checksums = pid, before, Checksums()
         self._named: dict[str, tuple[int, ...]] = {}  # the host's files, as this process first found them
-        self._offsets_ns = dict.fromkeys(_CPU_CLOCKS + _HOST_CLOCKS, 0)
-        if before:
-            self._offsets_ns = {at: before.clocks_ns[at] - self._now_ns(at) for at in self._offsets_ns}
-
-    def _now_ns(self, clock: int) -> int:
-        here = ~self._pid << 3 | 2 if clock in _CPU_CLOCKS else clock
-        return time.clock_gettime_ns(here) + self._offsets_ns[clock]
 
     def _state_of(self, path: str) -> tuple[int, ...]:
         state = stamp = _stamp(path)
@@ -134,16 +113,14 @@ class Continuity:
 
     def readings(self) -> Readings:
         """Legal between two commands."""
-        clocks_ns = {clock: self._now_ns(clock) for clock in self._offsets_ns}
         files = self._before.files if self._before else {}
         if files is not None and len(files) + len(self._named) < _MOST_FILES:
             files = files | {os.fsencode(path): self._state_of(path) for path in self._named}
         else:
             files = None
-        clocks_ns[_WALL_CLOCKS[0]] = time.time_ns()
         if self._before:
-            return Readings(clocks_ns, files, self._before.cpu, self._before.kernel)
-        return Readings(clocks_ns, files, this_cpu(), os.uname().release)
+            return Readings({}, files, self._before.cpu, self._before.kernel)
+        return Readings({}, files, this_cpu(), os.uname().release)
 
     def note_mapping(self, size_bytes: int, flags: int) -> None:
         """Before the runner makes one that a filter has sent here. Raises Broken."""
@@ -170,17 +147,7 @@ class Continuity:
         if len(self._named) < _MOST_FILES:
             self._named[path] = _stamp(path)
 
-    def tell_time(self, name: str, first_argument: int) -> bytes | None:
-        """The answer to a restored runner's `clock_gettime`, or None for other calls. Raises Broken."""
-        if not self._before:
-            return None
-        clock = (first_argument + (1 << 31)) % (1 << 32) - (1 << 31)
-        if name == "clock_gettime" and clock in _WALL_CLOCKS:  # only a watched runner asks for those
-            return None
-        clock = _CPU_CLOCKS[0] if clock == _OWN_CPU_CLOCK else clock
-        if name == "clock_gettime" and clock in self._offsets_ns:
-            return _TIME.pack(*divmod(self._now_ns(clock), 10**9))
-        # The order of a folder's entries follows the file system, and how they were made.
-        if name in (*_OF_THE_HOST, "clock_gettime", "clock_nanosleep", "futex", "getdents64"):
+    def note_call(self, name: str) -> None:
+        """Raises Broken."""
+        if self._before and name in _OF_THE_HOST:
             raise Broken(f"calls {name}")
-        return None

@@ -22,6 +22,7 @@ import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
+from convoy.fmi.package.checksums import MODIFIED_NS
 from convoy.fmi.runner import bpf, faults, purity, script
 from convoy.fmi.runner.calls import ALLOWED, ALLOWED_IF, THROUGH_LIBC, is_allowed, name_of
 from convoy.fmi.runner.calls import Uncontained as Uncontained
@@ -73,21 +74,21 @@ class Identity(Struct, array_like=True):
     readings: Readings | None = None  # only in an image
     pure_on: int | None = None  # likewise, if it is pure: `purity.this_host`
     was_watched: bool = False
-    fault_action: bytes | None = None  # its models' for SIGSEGV, if the kernel has ours. See faults.py
+    fault_action: bytes = faults.NO_ACTION  # its models' for SIGSEGV, as the kernel has ours. See faults.py
 
 
 def identity_here(pid: int, is_watched: bool) -> Identity:
     uname = _UNAME.pack(*map(os.fsencode, os.uname()), b"(none)")
-    identity = Identity(pid, os.getuid(), os.getgid(), uname, SavedNumbers())
-    return replace(identity, was_watched=True, fault_action=faults.NO_ACTION) if is_watched else identity
+    return Identity(pid, os.getuid(), os.getgid(), uname, SavedNumbers(), was_watched=is_watched)
 
 
 def _filter() -> bytes:
     allow, notify, low = bpf.give(bpf.ALLOW), bpf.give(bpf.NOTIFY), bpf.LOW_HALVES
     rules = [
         bpf.unless(bpf.equals(bpf.ARCHITECTURE, _X86_64), notify),
-        bpf.on(ALLOWED.split(), allow),
         bpf.when(bpf.IS_OURS, allow),
+        faults.FILTER,
+        bpf.on(ALLOWED.split(), allow),
     ]
     for name, (index, bits, values) in ALLOWED_IF.items():
         rules += [bpf.on([name], *(bpf.when(bpf.equals(low[index], each, bits), allow) for each in values))]
@@ -111,13 +112,13 @@ class Guard:
         self._continuity = Continuity(pid, identity.readings)
         self.purity = purity.Purity(identity.was_watched and not self._is_blank)
         self.is_hidden: Callable[[str], bool] = lambda path: False  # from a confined instance
+        self.date: int | None = None  # of the run, in seconds since 1970
         self.opened_files = 0  # of the host's
         self.shares_memory = False  # with its worker, in a command that runs no model
         self._pid = self._caller = pid
         self._memory_fd = self._memory_of = 0
         self._key = 0  # of the call that is being judged
         self._is_through_libc = False  # likewise
-        self._last_fault_action = identity.fault_action  # it outlasts the traps, for a restarted call
         self._base = "cwd"  # in /proc, of the relative paths in the call that is being judged
         self._folder = f"{folder}/"
         with suppress(OSError):  # before Linux 6.6
@@ -177,8 +178,7 @@ class Guard:
             self._continuity.note_mapping(*((b, d) if name == "mmap" else (c, mmap.MAP_ANONYMOUS)))
         if name == "lseek":
             self._continuity.note_seek(fd, c % (1 << 32))
-        if now := self._continuity.tell_time(name, a):
-            return 0 if self._write(b, now) else -errno.EFAULT
+        self._continuity.note_call(name)
         match name:
             case "openat":
                 self._open(b, c)
@@ -216,8 +216,8 @@ class Guard:
                 self._require_own(b)
             case "rt_sigaction":
                 return self._swap_fault_action(b, c)
-            case "tuxcall" if self._last_fault_action:
-                return self._settle_fault(a, self._last_fault_action)
+            case "tuxcall":
+                return self._settle_fault(a)
             case "afs_syscall":  # Linux has no such call; see libc_calls.c
                 raise Broken("reads a variable for the first time, whose value no image holds")
             case "getrandom" if self._is_blank:  # for a key by which malloc knows what it has freed
@@ -251,27 +251,21 @@ class Guard:
                 raise Uncontained(f"it calls {name}")
         return None
 
-    def _swap_fault_action(self, new_address: int, old_address: int) -> int | None:
-        if not (old := self._identity.fault_action):
-            return None
+    def _swap_fault_action(self, new_address: int, old_address: int) -> int:
+        old = self._identity.fault_action
         if new_address and old_address:  # libc_calls.c makes two calls of that
             raise Uncontained("it swaps its handler for crashes without libc")
         if new_address:
-            self._last_fault_action = self._read(new_address, len(old))
-            self._identity = replace(self._identity, fault_action=self._last_fault_action)
+            self._identity = replace(self._identity, fault_action=self._read(new_address, len(old)))
             self._write(faults.ANSWER_AT, bytes(8))
         return 0 if not old_address or self._write(old_address, old) else -errno.EFAULT
 
-    def _settle_fault(self, context_at: int, action: bytes) -> int:
-        fault = faults.Fault(self._read(context_at, faults.CONTEXT_BYTES))
-        if self._is_blank and fault.emulate(self._read(fault.instruction_at, 3)):
+    def _settle_fault(self, context_at: int) -> int:
+        fault = faults.Fault(self._read(context_at, faults.CONTEXT_BYTES), self._read)
+        if (self._is_blank or fault.is_the_loaders) and fault.emulate():
             self._write(context_at, bytes(fault.context))
             return 0
-        if self._identity.readings:
-            answer, lines = fault.pass_on(action)
-        else:
-            answer, lines = faults.lift_traps(action)
-            self._identity = replace(self._identity, fault_action=None)
+        answer, lines = fault.settle(self._identity.fault_action, is_restored=bool(self._identity.readings))
         self._write(faults.ANSWER_AT, answer)
         return lines
 
@@ -418,6 +412,8 @@ class Guard:
         modified_ns = 0 if self._is_blank else self.purity.told_time_ns(name, found.st_mtime_ns)
         if f"{name}/".startswith(self._folder):
             inode = self.numbers.of(found.st_ino)
+            if self.date and modified_ns not in (0, MODIFIED_NS):  # what it has written bears the run's date
+                modified_ns = self.date * 10**9
         else:
             inode = xxhash.xxh3_64_intdigest(os.fsencode(name))
         owner, times = (found.st_uid, found.st_gid), divmod(modified_ns, 10**9) * 3

@@ -17,7 +17,6 @@ from pathlib import Path
 import msgspec
 import xxhash
 from msgspec import Struct
-from msgspec.structs import replace
 
 from convoy.errors import ConvoyError, Refused
 from convoy.fmi.runner import continuity, faults, guard, own_folder, purity, script, variables
@@ -110,15 +109,12 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path, stays_h
         deleted: dict[int, Entry] = {}  # by inode
         descriptors = list(_descriptors(runner, process, numbers, deleted, out))
         files = {each.file for each in regions} | {each.file for each in descriptors}
-        identity = runner.identity
-        if identity.fault_action is None:
-            identity = replace(identity, fault_action=_action(kernel, signal.SIGSEGV))
         contents = Contents(
             note,
             _instructions(),
             _hosts_checksums(files),
             runner.entry,
-            identity,
+            runner.identity,
             kernel,
             regions,
             descriptors,

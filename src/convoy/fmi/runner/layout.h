@@ -11,6 +11,10 @@ enum { CONTROL_FD = 900, SCRIPT_FD, FOLDER_FD, PROGRAM_FD };
 #define STACK_AT (4L << 36)
 #define ROW_AT (5L << 36)
 
+/* In loader.c's last page: the function that gets each trap before the guard does, or NULL. */
+typedef _Bool TrapHook(void *context);
+#define TRAP_HOOK (*(TrapHook **)0x3ff200)
+
 /* stack.c */
 extern char *outer_stack; /* to which `call_on_stack` returns */
 extern char *models_stack;

@@ -17,7 +17,7 @@ __asm__(".text\n"
         "_start: lea stack+4096,%rsp; and $-16,%rsp; call run\n"
         /* SIGSEGV comes here first. It goes on, with every register as it was, to the models' handler if it may. */
         ".org _start+32\n"
-        "      cmpq $13,200(%rdx); je ask_guard\n" /* the context's trap number: general protection */
+        "      cmpq $13,200(%rdx); je on_trap\n" /* the context's trap number: general protection */
         "      cmpq $0,0x3ff000; je ask_guard; jmp *0x3ff000\n"
         ".org _start+96\n"
         "      mov $15,%eax; syscall"); /* rt_sigreturn */
@@ -28,6 +28,10 @@ static long follow(long *line) { return call(line[0], line[1], line[2], line[3],
 void ask_guard(int signal, void *unused, long context) {
     long *line = (long *)0x3ff040;
     for (long count = call(SYS_tuxcall, context, 0, 0, 0, 0, 0); count > 0; count--, line += 7) follow(line);
+}
+
+void on_trap(int signal, void *unused, long context) {
+    if (!TRAP_HOOK || !TRAP_HOOK((void *)context)) ask_guard(signal, unused, context);
 }
 
 /* Each line of the script is a call's number and six arguments. The last has -1, a stack pointer and an address. */

@@ -49,8 +49,8 @@ def start(folder: Path, is_for_watching: bool = False) -> "Runner":
         if not name.startswith("AWS_") and name not in OWN_FOLDERS
     }
     plan, identity = script.Script(purity.BLANKS_FILTER * is_for_watching + guard.FILTER), None
+    faults.set_traps(plan, has_cpuid=not is_for_watching)
     if is_for_watching:
-        faults.set_traps(plan, has_cpuid=False)
         environment, identity = purity.environment(), guard.identity_here(purity.THREAD_ID, is_watched=True)
     arguments = [*map(os.fsdecode, python_models.EXCEPTED_NAMES)]
     return Runner(folder, script.to_start(plan, arguments, environment), identity)
@@ -119,10 +119,10 @@ class Runner(Channel):
         """How often it has opened one of the host's."""
         return self._guard.opened_files if self._guard else 0
 
-    def hide(self, is_hidden: Callable[[str], bool]) -> None:
-        """From now on it finds nothing at those of the host's paths."""
+    def brief(self, is_hidden: Callable[[str], bool], date: int | None) -> None:
+        """From now on it finds nothing at those of the host's paths, and what it writes has that date."""
         assert self._guard, "it has ended"
-        self._guard.is_hidden = is_hidden
+        self._guard.is_hidden, self._guard.date = is_hidden, date
 
     def ask(self, command: bytes, *fds: int) -> bytes:
         assert self._guard, "it has ended"
@@ -138,7 +138,7 @@ class Runner(Channel):
 
     def _ending(self, exit_code: int) -> Exception:
         if self._is_watched and exit_code == -signal.SIGSEGV:  # if that is its own fault, it shows again
-            return guard.Uncontained("it uses rdtsc or cpuid, or crashes")
+            return guard.Uncontained("it meets a trap while it blocks SIGSEGV, or crashes")
         return super()._ending(exit_code)
 
     def close(self) -> None:

@@ -1,5 +1,7 @@
 """Tells whether anything but its inputs has reached a runner's models. If nothing has, they are pure.
 
+Their clocks count as inputs, as those depend only on the run (clock.c).
+
 A watched runner sends its guard the calls and instructions that would bring anything else. They get their
 true answers, and it is pure no more. All else that it can learn is in `image.memory_sum`, which must be the
 same on two hosts. See journal/pure.md.
@@ -18,7 +20,7 @@ import xxhash
 
 from convoy.fmi.package import checksums, elf
 from convoy.fmi.package.model import Model
-from convoy.fmi.runner import bpf, continuity, faults, script, variables
+from convoy.fmi.runner import bpf, continuity, script, variables
 from convoy.fmi.runner.calls import ALLOWED, ALLOWED_IF, Uncontained
 from convoy.fmi.sandbox.isolate import HOME_TEMPLATE
 
@@ -50,7 +52,7 @@ _UNSEEN_CODE = (  # it cannot be trapped
 _LIBRARY = re.compile(rb"\x7fELF\x02.{11}\x03\x00\x3e\x00", re.DOTALL)  # shared, and for x86-64
 _PLAIN_FLAGS = 0x32  # of a mapping: MAP_PRIVATE, MAP_FIXED and MAP_ANONYMOUS. No image holds any other
 _SURE_BYTES = 256 << 20  # whether more is granted at once depends on the host's memory
-_FUTEX_WAKE, _FUTEX_COMMAND, _MAP_ANONYMOUS = 1, 0x7F, 0x20
+_MAP_ANONYMOUS = 0x20
 
 
 def _filter() -> bytes:
@@ -65,11 +67,9 @@ def _filter() -> bytes:
         bpf.on(["mmap"], bpf.when(bpf.has_bits(low[3], _PLAIN_FLAGS ^ 0xFFFFFFFF), notify)),
         bpf.on(["mremap"], bpf.from_size(2, _SURE_BYTES)),
         bpf.on(["brk"], bpf.when(bpf.at_least(bpf.TOP_HALVES[0], (script.HEAP_AT >> 32) + 1), notify)),
-        bpf.on(["futex"], bpf.unless(bpf.equals(low[1], _FUTEX_WAKE, _FUTEX_COMMAND), notify)),
         bpf.on(["madvise"], bpf.unless(bpf.equals(low[2], mmap.MADV_DONTNEED), notify)),
         bpf.on(["lseek", "fcntl"], bpf.unless(bpf.at_least(low[0], script.FIRST_FREE_FD), notify)),
         bpf.on(["lseek"], bpf.when(bpf.at_least(low[2], os.SEEK_DATA), notify)),
-        faults.FILTER,
     )
     for top_half in 0, script.INTERPRETER_AT >> 32:  # in loader.c or ld.so
         rules = bpf.unless(bpf.equals(bpf.CALLERS_TOP_HALF, top_half), rules)
@@ -150,7 +150,7 @@ class Purity:
         if is_models and name in _TELLING and first_argument % (1 << 32) in (THREAD_ID, _THREADS_CLOCK):
             raise Uncontained("it names its thread by libc's number for it")
         if is_models and not self.problem and not _HARMLESS.fullmatch(name):
-            self.fall("it uses rdtsc or cpuid, or crashes" if name == "tuxcall" else f"it calls {name}")
+            self.fall("it uses cpuid, or crashes" if name == "tuxcall" else f"it calls {name}")
 
     def note_hosts_file(self, path: str) -> None:
         if not self._is_loader:

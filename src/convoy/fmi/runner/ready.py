@@ -39,8 +39,7 @@ class _Blank:
         image.plan_memory(plan, contents.regions, path)
         image.plan_kernel(plan, contents.kernel)
         plan.call("chdir", script.FOLDER)
-        if is_watched:
-            faults.set_traps(plan, has_cpuid=False)
+        faults.set_traps(plan, has_cpuid=not is_watched)
         return plan.finish(contents.entry)
 
     def _present_states(self) -> list[tuple[int, int]]:

@@ -20,6 +20,7 @@
 #include "../native/scout.h"
 #include "../native/trouble.h"
 #include "channel.h"
+#include "clock.h"
 
 enum { STACK_BYTES = 8 << 20, WIPED_BYTES = 4 << 20, KEPT_BUFFER_BYTES = 256 << 10, SIGNALS = 64, SIGNAL_SET_BYTES = 8 };
 
@@ -89,6 +90,7 @@ static bool serve(void *unused) {
 
 /* The loader jumps here once an image is in place. */
 static void resume(void) {
+    TRAP_HOOK = clock_answer_trap;
     munmap((void *)SCRIPT_AT, COMMAND_AT - SCRIPT_AT);
     if (resize((char *)STACK_AT, &(size_t){0}, STACK_BYTES)) call_on_stack(NULL, serve, (char *)STACK_AT + STACK_BYTES);
     _exit(1);

@@ -52,6 +52,7 @@ def offer_of(
         exact_state=model.is_contained or is_vouched_for,
         loadable=prepared.loadable,
         own_process=bool(model.own_process),
+        date_days=config.policy_of(name).access().date_days,
     )
     interface = narrow(interface, rules.terms)
     published = {each.name for each in interface.outputs}

@@ -20,6 +20,7 @@ from convoy.fmi.run import leave
 from convoy.fmi.sandbox import calls
 from convoy.objects.locations import S3
 from convoy.scenario.model import toml_file
+from convoy.scenario.model.interface import DATE_DAYS
 from convoy.scenario.model.patterns import fits
 from convoy.scenario.model.sized_variables import MOST_TEXT_BYTES
 from convoy.text import quoted
@@ -74,6 +75,7 @@ class Policy(Struct, frozen=True):
     network: Network | None = None
     unconfined: bool | None = None  # it runs without namespaces where the machine refuses them
     images: bool | None = None  # false keeps a contained model out of runners; see docs/snapshots.md
+    date_days: Annotated[int, Meta(ge=0, le=1_000_000)] | None = None  # how old a date a rerun may inherit
     # Repeats only a sixteenth of a pure model's steps, which saves over a third of all CPU. Off, as a host
     # that computes wrongly for a moment then gives a finished run. Set it for studies that nobody signs off.
     # See journal/pure.md.
@@ -90,6 +92,7 @@ class Policy(Struct, frozen=True):
             self.network,
             bool(self.unconfined),
             self.images is not False,
+            DATE_DAYS if self.date_days is None else self.date_days,
             bool(self.compute_once),
             absent=tuple(map(_absent_server, self.absent or ())),
         )

@@ -15,9 +15,10 @@ from pathlib import Path
 from typing import TextIO
 
 import msgspec
+from msgspec.structs import replace
 
 from convoy.fmi.package import checksums
-from convoy.fmi.probe import clock_seeds
+from convoy.fmi.probe import clocks
 from convoy.fmi.run import progress
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.scouts import thread_ids
@@ -42,6 +43,7 @@ from convoy.host.base.worker_messages import (
     frame,
 )
 from convoy.host.workers.stepper import Stepper
+from convoy.scenario.resolve import dates
 from convoy.scenario.semantics.initialisation import Care
 from convoy.text import printable
 from convoy.wire.messages.stepping import Outputs, Reading
@@ -138,13 +140,16 @@ def _shift(message: Create) -> int:
 def _group(message: Create, folder: Path, progress_fd: int, processes: UnitProcesses) -> Group | SplitGroup:
     models, care = message.models, (message.start.beginning or message.start).care or Care()
     # Such a copy computes rows again, and must not draw the seed that the first one drew.
-    distinct = {model.folder: model for model in models}.values()
+    reads_hosts_clock = any(model.may_read_clock and not model.is_contained for model in models)
     processes.is_bare, processes.shift = message.is_bare, _shift(message)
-    if message.start.moving and not message.is_bare and any(map(clock_seeds.are_possible, distinct)):
-        clock_seeds.await_next_second()
+    if message.start.moving and not message.is_bare and reads_hosts_clock:
+        clocks.await_next_second()
+    date_days = min(model.access.date_days for model in models)
+    if care.date and not dates.is_believable(care.date, date_days, time.time()):
+        care = replace(care, date=None)  # so a model that reads a clock gets this host's
     host_libraries.Watch(models).check_before_confinement()
     with progress.noting_full_disk(progress_fd):
-        if len(models) > 1 and any(model.own_process for model in models):
+        if len(models) > 1 and any(m.own_process or m.is_contained != models[0].is_contained for m in models):
             processes.settle(folder, models)
             if not all(model.own_process or model.is_contained for model in models):
                 trouble.watch()

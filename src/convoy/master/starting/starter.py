@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from convoy.master.copies import failure, losses, mishaps
 from convoy.master.copies.blame import Deadlocked
 from convoy.master.copies.copy import Copy, History, Slot
@@ -15,6 +17,7 @@ from convoy.master.starting.attempt import Attempt, Dialogue
 from convoy.master.starting.control import Control, as_probed
 from convoy.master.surroundings import Surroundings
 from convoy.scenario.semantics.init_search import Search, Verdict
+from convoy.scenario.semantics.initialisation import Care
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.stepping import (
     Declined,
@@ -96,14 +99,18 @@ class Starter:
         dialogue = self._dialogues[copy.slot.marks.index]
         dialogue.asked, dialogue.heard, dialogue.first_step = 0, 0, None
         snapshots = copy.slot.marks.group.exact_state and not self._search.wants_control
-        self._roster.send(copy, Start(copy.name, copy.stream.turn, snapshots, care=dialogue.care))
+        self._roster.send(copy, Start(copy.name, copy.stream.turn, snapshots, care=self._care(dialogue)))
 
     def _resume(self, copy: Copy) -> None:
         """Its host answers from memory for as long as the questions are those that it has had."""
         dialogue = self._dialogues[copy.slot.marks.index]
         dialogue.asked, dialogue.heard, dialogue.first_step = 0, 0, None
         self._resuming.add(copy)
-        self._roster.resume(copy, dialogue.spec, dialogue.care)
+        self._roster.resume(copy, dialogue.spec, self._care(dialogue))
+
+    def _care(self, dialogue: Dialogue) -> Care:
+        """A control's units get the run's date too."""
+        return replace(dialogue.care, date=self._exact.plan.date)
 
     def _replace(self, slot: Slot) -> None:
         dialogue, history, now_s = self._dialogues.get(slot.marks.index), slot.history, self._clock.now_s

@@ -166,6 +166,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     events: tuple[Event, ...] = ()
     mentions: dict[str, tuple[str, ...]] = {}  # as a Series has them, by what a sheet's plain column sets
     vehicle_units: dict[str, str] = {}  # of columns and constants that a sweep gives another; "" for none
+    date: int | None = None  # a repeated plan's, which a broker keeps unless it is too old for a model
 
     @property
     def earlier(self) -> Stated | None:

@@ -13,6 +13,8 @@ from msgspec import Struct, field
 from convoy.capabilities import Needs
 
 CELL_BYTES = 8
+DAY_S = 86_400
+DATE_DAYS = 30  # the default of a policy's `date_days`
 
 VariableType = Literal[
     "Float64", "Float32", "Int8", "Int16", "Int32", "Int64", "UInt8", "UInt16", "UInt32", "UInt64",
@@ -124,6 +126,7 @@ class Interface(Struct, frozen=True, omit_defaults=True):
     scouts_problem: str | None = None  # its owner allows scouts, but the probe could have none
     loadable: bool = True  # its host could load its binary
     needs: Needs = ()  # to read this rightly. An older broker drops the fields that it does not know
+    date_days: int = DATE_DAYS  # how old a date its owner lets a new run have
 
     @property
     def model(self) -> str:

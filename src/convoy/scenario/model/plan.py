@@ -283,6 +283,9 @@ class Plan(Struct, frozen=True):
     needs: Needs = ()  # the capabilities that its brokers, and whoever reads it, must have
     start_order: tuple[str, ...] = ()  # of its units, if that is not the groups'; see `turns`
     starts_in_turn: bool = False  # see `initialisation.Care`. Earlier releases' plans and their reruns do not
+    # What contained models' clocks show at row 0, in seconds since 1970. Plans up to 0.6.0 have none,
+    # and a model that reads a clock then runs as an open one, with its host's.
+    date: int | None = None
 
     def turns(self) -> dict[str, int]:
         """Each unit's place in the order that decides a difficult start. It owes nothing to the grouping."""

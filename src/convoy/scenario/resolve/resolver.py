@@ -151,7 +151,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
     stated = _stated(scenario, members, assigned, given, couplings)
     plan = Plan(
         scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns,
-        connections, stated, edition=0 if scenario.earlier else EDITION,
+        connections, stated, edition=0 if scenario.earlier else EDITION, date=scenario.date,
     )  # fmt: skip
     stored = scenario.stored
     guesses = stored.guesses if stored else first_guesses.checked(plan, assigned, couplings, effects)

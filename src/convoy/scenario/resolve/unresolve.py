@@ -49,6 +49,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         stored=None if current_models else _stored(plan, converted),
         events=stated.events,
         vehicle_units=stated.vehicle_units,
+        date=None if current_models else plan.date,
     )
 
 

@@ -32,6 +32,7 @@ class Care(Struct, frozen=True, omit_defaults=True):
     asleep: tuple[int, ...] = ()
     # Each unit is read before the next is set or started, so that the same one fails first in any grouping.
     in_turn: bool = False
+    date: int | None = None  # the plan's
 
 
 class Gaps(Struct, frozen=True, omit_defaults=True):
@@ -50,7 +51,7 @@ class Treatments(Struct):
 
     def care(self, plan: Plan, group: int) -> Care:
         told_stop, asleep = _places(plan, group, self.told_stop), _places(plan, group, self.late)
-        return Care(plan.steps, told_stop, asleep, plan.starts_in_turn)
+        return Care(plan.steps, told_stop, asleep, plan.starts_in_turn, plan.date)
 
     def note_unsound(self, plan: Plan, units: list[str]) -> None:
         """Those of one reading."""

@@ -1,0 +1,75 @@
+"""Puts a unit in a runner if a host would, and the unit could tell: only there does it have its run's clock.
+
+A host knows from its probe which models are contained. Here each is tried, and one that reaches outside its
+runner is computed as an open one from step 0, as a host would do it.
+"""
+
+import os
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, cast
+
+from msgspec.structs import replace
+
+from convoy.errors import ConvoyError
+from convoy.fmi.package.model import Model
+from convoy.fmi.run import contained, progress
+from convoy.fmi.run.group import Group
+from convoy.fmi.run.unit_process import Remote
+from convoy.fmi.runner.calls import Uncontained
+from convoy.fmi.runner.channel import Died
+from convoy.reference.plain_loop import Make
+from convoy.scenario.model.plan import GroupSpec
+from convoy.scenario.semantics.initialisation import Care
+
+# A crash may come of the runner, and otherwise shows again outside it.
+_UNFIT = Uncontained, Died
+
+
+class TurnedOutOpen(Exception):
+    """The scenario must begin again. Its argument is the SHA-256 of the model."""
+
+
+class InRunner:
+    """Stands for the group of one unit."""
+
+    def __init__(self, group: Group, build: str) -> None:
+        self._group, self._build = group, build
+
+    def __getattr__(self, name: str) -> Any:
+        found = getattr(self._group, name)
+        return self._guarded(found) if callable(found) else found
+
+    def _guarded(self, method: Callable[..., object]) -> Callable[..., object]:
+        def call(*arguments: object) -> object:
+            try:
+                return method(*arguments)
+            except _UNFIT:
+                raise TurnedOutOpen(self._build) from None
+            except OSError as error:
+                raise ConvoyError(f"this machine failed a call of a model: {error}") from error
+
+        return call
+
+
+def preferring_runners(make_open: Make, open_builds: set[str]) -> Make:
+    """`open_builds` has the SHA-256 of each model that is known to be open, and gets those that are found."""
+
+    def make(spec: GroupSpec, models: list[Model], folder: Path, fd: int, care: Care) -> Group | Remote:
+        model = replace(models[0], access=replace(models[0].access, images=True))  # `--once` has cleared that
+        if model.may_read_clock and model.sha256 not in open_builds and not contained.obstacle(model):
+            try:
+                group = contained.ContainedGroup(spec, models, folder, os.dup(fd), care)
+                return cast(Group, InRunner(group, model.sha256))
+            except _UNFIT:
+                progress.leave_call(fd)
+            except OSError as error:
+                print(
+                    f"note: {spec.units[0].name} has this machine's clock, as it got no runner: {error}",
+                    file=sys.stderr,
+                )
+            open_builds.add(model.sha256)
+        return make_open(spec, models, folder, fd, care)
+
+    return make
