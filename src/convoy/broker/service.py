@@ -121,7 +121,9 @@ class Service:
             self._peers.send,
             self,
             config.credentials,
-            config.has_run,
+            config.has_run or (config.is_recovered and config.name in config.brokers),
+            self._credentials.cluster,
+            config.is_recovered,
         )
         held.callback(self._disk.close)
         self.broker = broker = Broker(

@@ -23,7 +23,7 @@ from convoy.wire.trust.authority import ROOT_KEY_FILE, Authority
 from convoy.wire.trust.identity import Credentials, Identity
 from convoy.wire.trust.key_files import write_secret
 
-_FOUNDING_FILE = "founding.json"
+FOUNDING_FILE = "founding.json"
 _AUTHORITY = "authority"
 
 
@@ -33,6 +33,7 @@ class _Founding(Struct):
     replicas: int
     brokers: dict[str, Location]
     has_run: bool = False  # a profile here has had a receipt from it
+    is_recovered: bool = False  # its founders begin with stores from `convoy broker recover`
 
 
 class Deployment(Struct):
@@ -46,11 +47,11 @@ class Deployment(Struct):
     may_found_again: bool  # its founders need `has_run` once it has run, which nothing here shows yet
 
 
-def write(path: Path, out: Path) -> Deployment:
+def write(path: Path, out: Path, is_recovered: bool = False) -> Deployment:
     """Safe to repeat after a change to the description: keys and founders stay."""
     described = sites.read(path)
     try:
-        founding = _found(described, path, out)
+        founding = _found(described, path, out, is_recovered)
         with edits.protected(out):
             return _write(described, founding, out)
     except OSError as error:
@@ -71,13 +72,14 @@ def replace_intermediate(out: Path) -> tuple[int, list[Path]]:
     return authority.number, copies
 
 
-def _found(described: Sites, path: Path, out: Path) -> _Founding:
-    peers, record = described.peers(), out / _FOUNDING_FILE
+def _found(described: Sites, path: Path, out: Path, is_recovered: bool) -> _Founding:
+    peers, record = described.peers(), out / FOUNDING_FILE
     if not record.exists():
-        if out.exists() and any(out.iterdir()):
+        if out.exists() and any(out.iterdir()) and not is_recovered:
             raise Refused(f"{out}: is not empty, and holds no deployment; choose another folder")
         out.mkdir(mode=0o700, parents=True, exist_ok=True)
-        write_secret(record, msgspec.json.format(msgspec.json.encode(_Founding(described.replicas, peers))))
+        founding = _Founding(described.replicas, peers, is_recovered=is_recovered)
+        write_secret(record, msgspec.json.format(msgspec.json.encode(founding)))
     try:
         founding = msgspec.json.decode(record.read_bytes(), type=_Founding)
     except msgspec.MsgspecError as error:
@@ -136,6 +138,7 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
                 "witness": str(witness),
                 "replicas": described.replicas,
                 "has_run": (has_spread and founding.has_run and name in founding.brokers) or None,
+                "is_recovered": founding.is_recovered or None,
                 "archive_is_redundant": described.archive_is_redundant or None,
                 "archive": msgspec.to_builtins(described.archive),
                 "tls": msgspec.to_builtins(section.tls),
@@ -178,7 +181,7 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
         ],
         sites_to_set=sites_to_set,
         survives=Survival(described.replicas // 2, dict.fromkeys(site_names, len(site_names) >= 3)),
-        may_found_again=has_spread and not founding.has_run,
+        may_found_again=has_spread and not (founding.has_run or founding.is_recovered),
     )
 
 

@@ -127,8 +127,10 @@ class Membership:
         """The role, company and name of those that have acted, and whose keys the register does not have."""
         directory, identities = self._directory, self._directory.identities
         traces: set[tuple[InvitedRole, str, str]] = set()
-        traces.update(("customer", b.customer, b.submitted_by or "") for b in directory.batches.values())
-        traces.update(("host", host.supplier, host.name) for host in self._cluster.masters.hosts)
+        own = (batch for batch in directory.batches.values() if not batch.is_recovered)
+        traces.update(("customer", batch.customer, batch.submitted_by or "") for batch in own)
+        linked = (host for host in self._cluster.masters.hosts if host.connected)  # a log may name others
+        traces.update(("host", host.supplier, host.name) for host in linked)
         traces.update(
             ("host", owner, host) for owner, hosts in directory.suppliers.statements.items() for host in hosts
         )

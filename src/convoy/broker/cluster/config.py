@@ -31,6 +31,7 @@ class BrokerConfig(Struct, frozen=True):
     proxy: str | None = None
     replicas: int = 3
     has_run: bool = False  # so an empty store is a lost one, and founds no cluster
+    is_recovered: bool = False  # its cluster began with the stores that `convoy broker recover` wrote
     # Lets browsers and inspecting proxies trust the broker, a gain that was not measured. Off, as it needs a
     # certificate from a public authority. Set it where those must connect. See journal/dashboard.md.
     tls: PublicTls | None = None  # served in place of the cluster's certificate

@@ -73,6 +73,7 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
     later: int = 0  # how many of its runs had to wait for admission
     parts: int = 0  # that hold those runs' jobs. Their logs follow the tables', and are treated like them.
     cold: bool = False  # no earlier run's rows serve its runs as guesses
+    is_recovered: bool = False  # from an earlier cluster, so its submitter may have no key in this one
 
     @property
     def details(self) -> Details:

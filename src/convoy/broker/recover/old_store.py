@@ -21,6 +21,8 @@ _NAMES = "logs.sqlite", "damaged*.sqlite", "undone*.sqlite"
 def find(source: Path) -> list[Path]:
     """The stores in a folder, at any depth, or the one that is named."""
     if source.is_file():
+        if source.suffix != ".sqlite":
+            raise Refused(f"{source}: is not a broker's store, such as {_NAMES[0]}; unpack a packed backup")
         return [source]
     if not source.is_dir():
         raise Refused(f"{source}: there is no such folder or file")
@@ -30,9 +32,7 @@ def find(source: Path) -> list[Path]:
 
     files = (Path(folder, name) for folder, _, names in os.walk(source, onerror=fail) for name in names)
     if not (found := sorted(file for file in files if any(map(file.match, _NAMES)))):
-        raise Refused(
-            f"{source}: holds no {_NAMES[0]}. Unpack a packed backup, and give an archive with --archive"
-        )
+        raise Refused(f"{source}: holds no {_NAMES[0]}. If it is an archive, give it with --archive")
     return found
 
 

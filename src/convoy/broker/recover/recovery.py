@@ -101,8 +101,8 @@ class Recovery:
         """A submission that was tried again, in a history that had lost it, has the first one's key."""
         key = batch.id if (batch.customer, batch.key) in self._keys else batch.key
         self._keys.add((batch.customer, key))
-        packed = batches.pack(details)
-        return structs.replace(batch, key=key, packed=packed, disk_use=None, secret=secrets.token_bytes(16))
+        packed, secret = batches.pack(details), secrets.token_bytes(16)
+        return structs.replace(batch, key=key, packed=packed, disk_use=None, secret=secret, is_recovered=True)
 
     def _deleted(self, name: str, known: Known) -> list[Effect]:
         """It stays on record, or a later recovery could take it from an older backup."""

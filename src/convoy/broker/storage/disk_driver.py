@@ -40,6 +40,8 @@ class DiskDriver:
         events: Events,
         credentials: Path | None = None,
         has_run: bool = False,
+        cluster: str = "",
+        is_recovered: bool = False,
     ) -> None:
         """What must outlive a restore of `data` is kept in the folder `credentials`."""
         count = CommitCount(credentials, least=int(has_run)) if credentials else None
@@ -48,7 +50,10 @@ class DiskDriver:
         self._name = name
         self._error: OSError | None = None  # why the disk takes no writes just now
         self._said_full = False
-        self._disk = Disk(name, data, Witness(witness, name) if witness else None, count)
+        owner = f"{name}-{cluster}" if is_recovered else name  # the old cluster's witness may still be there
+        self._disk = Disk(
+            name, data, Witness(witness, owner) if witness else None, count, cluster, is_recovered
+        )
         try:
             stored = structs.replace(self._disk.open(), highest_generation=self._highest_generation)
             self._reserve = Reserve(data)

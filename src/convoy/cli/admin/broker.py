@@ -8,6 +8,7 @@ from typing import Annotated, TypeVar
 
 import typer
 
+from convoy.cli.admin.recover import recover
 from convoy.cli.base.options import Json, Profile
 from convoy.cli.base.output import complain, print_json, say, table
 from convoy.errors import ConvoyError, Refused
@@ -19,6 +20,7 @@ from convoy.wire.trust.handshake import token_sha256
 R = TypeVar("R", bound=rq.Reply)
 
 app = typer.Typer(no_args_is_help=True)
+app.command()(recover)
 
 Name = Annotated[str, typer.Argument(metavar="NAME", help="A broker's name.")]
 Address = Annotated[str, typer.Argument(metavar="HOST:PORT", help="Where the other brokers reach it.")]

@@ -1,0 +1,209 @@
+"""`convoy broker recover` on real processes and real files."""
+
+import asyncio
+import json
+import shutil
+import signal
+import sqlite3
+import tomllib
+from contextlib import closing, contextmanager
+
+import pytest
+import tomli_w
+from support.fleets import convoy
+from support.lab import U, Y
+from support.supplier import free_ports
+from support.waiting import until
+
+from convoy.broker.recover.recovery import Recovery
+from convoy.broker.storage.sqlite_store import Disk
+from convoy.client.api import Client
+from convoy.errors import ConvoyError, Refused
+from convoy.fleet import deploy, processes, recovering
+from convoy.fleet.recovering import Order
+from convoy.log.model import Batch
+from convoy.wire.link import enrolment
+from convoy.wire.link.enrolment import Invitation
+from convoy.wire.link.route import Route
+from convoy.wire.trust.identity import Credentials
+
+STEP = "R[2] += h * (1 + R[1] - R[2] / 3);"
+
+
+def contents(folder):
+    return {
+        path: (path.read_bytes(), path.stat().st_mtime_ns) for path in folder.rglob("*") if path.is_file()
+    }
+
+
+def describe(path, more=""):
+    """Every such deployment has the same names and the same folder for witnesses."""
+    lines = [f'witness = "{path.parent}/witness"', more]
+    for name, port in zip("abc", free_ports(3), strict=True):
+        lines += [f"[brokers.{name}]", f'address = "127.0.0.1:{port}"', f'listen = "127.0.0.1:{port}"']
+    path.write_text("\n".join(lines))
+    return path
+
+
+@contextmanager
+def nodes():
+    """Gives a function that starts a broker or a host from its folder."""
+    homes = []
+
+    def start(role, home):
+        homes.append(home)
+        processes.start(home, "convoy", role, "--config", str(home / f"{role}.toml"))
+
+    try:
+        yield start
+    finally:
+        processes.send(homes, signal.SIGKILL)
+
+
+def test_a_run_outlives_the_loss_of_a_majority_once_its_supplier_and_its_customer_have_moved(lab, tmp_path):
+    lab.fmu("lag", [U, Y], step=STEP)
+    gate = lab.gate(100)
+    old, new = tmp_path / "old", tmp_path / "new"
+    deploy.write(describe(tmp_path / "old.toml"), old)
+    hosts = {supplier: tmp_path / f"host-{supplier}" for supplier in ("s", "gate")}
+    ada, bob = tmp_path / "ada.toml", tmp_path / "bob.toml"
+
+    def invitation(cluster, role, company):
+        return json.loads(
+            convoy("invite", role, company, "--json", profile=cluster / "operator.toml").stdout
+        )["invitation"]
+
+    def status():
+        with Client(ada) as client:
+            return client.status(run)[0]
+
+    with nodes() as start:
+        for name in "abc":
+            start("broker", old / f"machines/{name}/{name}-1")
+        for supplier, home in hosts.items():
+            home.mkdir()
+            brokers = tomllib.loads((old / "operator.toml").read_text())["brokers"]
+            (home / "host.toml").write_text(
+                f'name = "{supplier}-1"\nsupplier = "{supplier}"\ndata = "data"\ncredentials = "keys"\n'
+                f'models = "{lab.folder}/models/{supplier}"\ncores = 64\n[brokers]\n{tomli_w.dumps(brokers)}'
+                '[defaults]\n# Agreed with them\ncustomers = ["korvath"]\nparameters = ["*"]\n'
+                + f'shared_paths = ["{lab.folder}/gate"]\nhang_timeout_s = 3600\n'
+                * (supplier == "gate")
+            )
+            joined = Invitation.parse(invitation(old, "host", supplier))
+            asyncio.run(enrolment.join(joined, f"{supplier}-1", home / "keys", Route("")))
+            start("host", home)
+        convoy("join", invitation(old, "customer", "korvath"), "-o", ada)
+        until(lambda: all((home / "data/ready").exists() for home in hosts.values()))
+        scenario = lab.scenario("run", {"a": "lag"}, step=1, stop=300, more=gate.unit("a.u"))
+        run = json.loads(convoy("submit", scenario, "--json", profile=ada).stdout)["runs"][0]["id"]
+        until(lambda: gate.reached(status()))
+        convoy("token", "new", "nightly", "--scope", "read", profile=ada)
+        assert "nightly" in convoy("token", "list", profile=ada).stdout
+        survivor = old / "machines/a/a-1"
+        recover = "broker", "recover", describe(tmp_path / "new.toml"), survivor, "-o", new
+        assert "a broker runs on it" in convoy(*recover, expect=2).stderr
+
+        homes = list(old.glob("machines/*/*-1"))
+        processes.send(homes, signal.SIGKILL)
+        until(lambda: not any(map(processes.is_running, homes)))
+        for name in "bc":
+            shutil.rmtree(old / "machines" / name)
+        before = contents(survivor)
+        said = convoy(*recover).stdout
+        assert (
+            "1 unfinished" in said and "convoy invite customer korvath" in said and "invite host s " in said
+        )
+        assert contents(survivor) == before
+        assert "a new cluster needs a new folder" in convoy(*recover, expect=2).stderr
+
+        for name in "abc":
+            shutil.copytree(new / f"recovered/{name}-1", new / f"machines/{name}/{name}-1/data")
+            start("broker", new / f"machines/{name}/{name}-1")
+        stale = shutil.copytree(tmp_path / "ada-credentials", tmp_path / "stale")
+        text = invitation(new, "customer", "korvath")
+        assert "convoy join --move" in convoy("join", text, "-o", ada, expect=2).stderr
+        for _ in range(2):
+            convoy("join", "--move", text, "-o", ada)
+        assert 0 < status().saved_step <= 100
+        assert "nightly" not in convoy("token", "list", profile=ada).stdout
+        assert Credentials.load(stale).ca != Credentials.load(tmp_path / "ada-credentials").ca
+        convoy("join", invitation(new, "customer", "rival"), "-o", bob)
+        assert (
+            "no run or batch"
+            in convoy("results", run, "--partial", "-o", "x.csv", profile=bob, expect=2).stderr
+        )
+
+        gate.release()
+        for supplier, home in hosts.items():
+            text = invitation(new, "host", supplier)
+            assert "stop it first" in convoy("host", "move", text, cwd=home, expect=2).stderr
+            processes.send([home], signal.SIGKILL)
+            until(lambda home=home: not processes.is_running(home))
+            for _ in range(2):
+                convoy("host", "move", text, cwd=home)
+            assert "# Agreed with them\n" in (home / "host.toml").read_text()
+            start("host", home)
+        until(lambda: status().state == "finished")
+        convoy("results", run, "-o", lab.folder / "out.csv", profile=ada)
+    assert lab.read("out.csv") == lab.reference("--shared-path", lab.folder / "gate")
+
+
+@pytest.fixture
+def order(tmp_path):
+    """With one source, which holds no batch."""
+    with closing(Disk("a-1", tmp_path / "backup", None)) as disk:
+        disk.open()
+        disk.commit(Batch([], {"other": b"\x80"}, None))
+    return Order(describe(tmp_path / "sites.toml"), tmp_path / "new", False, [tmp_path / "backup"])
+
+
+def test_an_interrupted_recovery_starts_nothing_and_is_repeated_under_its_identity(order, monkeypatch):
+    def break_off(*_):
+        raise OSError(28, "No space left on device", "here")
+
+    with monkeypatch.context() as patch, pytest.raises(ConvoyError, match=r"No space.*repeat the command"):
+        patch.setattr(Recovery, "run", break_off)
+        recovering.recover(order)
+    root = (order.out / "authority/ca.pem").read_bytes()
+    assert not list(order.out.rglob("*.toml"))
+    with pytest.raises(Refused, match="holds no deployment"):
+        deploy.write(order.description, order.out)
+    recovering.recover(order)
+    assert (order.out / "machines/a/authority/ca.pem").read_bytes() == root
+    deploy.write(order.description, order.out)
+    assert "is_recovered = true" in (order.out / "machines/a/a-1/broker.toml").read_text()
+
+
+def test_a_recovered_broker_takes_no_store_of_the_old_cluster(order, tmp_path):
+    recovering.recover(order)
+    home = order.out / "machines/a/a-1"
+    shutil.copytree(tmp_path / "backup", home / "data")
+    assert "is of another cluster" in convoy("broker", "--config", home / "broker.toml", expect=2).stderr
+    disk = Disk("a-1", order.out / "recovered/a-1", None, cluster="old")
+    with closing(disk), pytest.raises(Refused, match="is of another cluster"):
+        disk.open()
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        (lambda order: {"stores": []}, "name what is left"),
+        (lambda order: {"stores": [order.out.with_name("typo")]}, "no such folder"),
+        (lambda order: {"stores": [order.out.parent]}, "lie within each other"),
+        (lambda order: {"stores": [order.description]}, "not a broker's store"),
+        (lambda order: {"archives": ["typo"]}, "no such folder"),
+        (lambda order: {"archives": [str(order.description)]}, "has no `archive`"),
+        (lambda order: {"archives": [str(order.stores[0])]}, "has nothing of any cluster"),
+    ],
+)
+def test_a_source_that_is_none_is_refused(order, change, message):
+    with pytest.raises(Refused, match=message):
+        recovering.recover(order._replace(**change(order)))
+
+
+def test_a_store_of_a_later_release_is_refused(order):
+    with closing(sqlite3.connect(order.stores[0] / "logs.sqlite")) as store:
+        store.execute("PRAGMA user_version = 2")
+    with pytest.raises(Refused, match="needs a newer Convoy"):
+        recovering.recover(order)
