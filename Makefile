@@ -4,15 +4,17 @@ BIN := $(VENV)/bin
 NATIVE := $(wildcard src/convoy/*/native/* src/convoy/fmi/runner/*.[ch] src/convoy/fmi/wine/*.[ch])
 PIP_INSTALL := pip install --quiet --disable-pip-version-check
 
-.PHONY: demo install test test-heavy lint client-wheel wheel-demo bench-smoke
+.PHONY: demo install test test-heavy test-all search lint client-wheel wheel-demo bench-smoke
 
 demo: $(VENV)/.installed
 	$(BIN)/convoy demo
 
 install: $(VENV)/.installed
 
-# Fleets in tests are many processes each, so there is one test process for every three cores, and one more.
-PYTEST := $(BIN)/pytest -q -ra -n $$(( ($$(nproc) + 1) / 3 + 1 )) --dist loadgroup
+# A test keeps about one core busy, and fleets need some slack.
+WORKERS ?= $$(( ($$(nproc) * 3 + 3) / 4 ))
+PYTEST := $(BIN)/pytest -q -ra -n $(WORKERS) --dist loadgroup --no-loadscope-reorder \
+	-p support.longest_first --durations=25
 
 test: $(VENV)/.developing
 	$(PYTEST) -m "not heavy"
@@ -23,7 +25,20 @@ test-heavy: $(VENV)/.developing
 
 # A moment of each benchmark, to show that it still runs. Its figures mean nothing.
 bench-smoke: $(VENV)/.developing
-	$(BIN)/pytest -q -ra -n 4 bench
+	$(PYTEST) bench
+
+# Those three in one pool of workers, so that none waits for the end of another.
+TESTS ?= tests bench
+test-all: $(VENV)/.developing
+	$(PYTEST) $(TESTS)
+
+# A long search for bugs, with SEEDS stories of each simulator from the seed FIRST on.
+SEEDS ?= 2000
+FIRST ?= 0
+search: $(VENV)/.developing
+	status=0; for main in tests/sim/__main__.py tests/sim/*/__main__.py; do \
+	    PYTHONPATH=tests $(BIN)/python -m $$(dirname $${main#tests/} | tr / .) --first $(FIRST) --seeds $(SEEDS) || status=1; \
+	done; exit $$status
 
 lint: $(VENV)/.developing
 	$(BIN)/ruff check .
