@@ -30,8 +30,8 @@ from convoy.wire.trust.identity import CA_FILE, Identity
 
 
 @pytest.fixture
-def night(tmp_path):
-    with running(tmp_path, "exact", runs=3, steps=300) as night:
+def night(tmp_path, request):
+    with running(tmp_path, "exact", runs=3, steps=300, held_at=getattr(request, "param", None)) as night:
         yield night
         for node in night.fleet.status():
             assert "internal error" not in open_log(node), node.name
@@ -95,11 +95,13 @@ def test_the_port_answers_each_party_only_within_its_role(night, tmp_path):
         until(lambda: not night.client.hosts())
 
 
+@pytest.mark.parametrize("night", [50], indirect=True, ids=["held"])
 def test_a_rolling_restart_and_a_replacement_lose_nothing(night):
     batch = night.client.submit(night.scenarios, scouts=False).batch
     night.until(batch, lambda run: run.saved_step > 0)
     for name in ("broker-1", "broker-2", "broker-3"):
         [node] = night.fleet.status(name)
+        night.gate.hold_at(night.gate.step + 50)  # so that rows are saved throughout
         os.kill(node.pids[0], signal.SIGTERM)
         until(lambda name=name: not night.fleet.status(name)[0].pids)
         events = [json.loads(line) for line in open_log(node).splitlines()]
@@ -112,6 +114,7 @@ def test_a_rolling_restart_and_a_replacement_lose_nothing(night):
     brokers = json.loads(operate(night, "list", "--json").stdout)["brokers"]
     assert [broker["name"] for broker in brokers] == ["broker-2", "broker-3", "broker-4"]
     night.fleet.kill("broker-2")
+    night.gate.release()
     night.assert_matches_reference(night.client.wait(batch))
 
 

@@ -2,6 +2,7 @@
 
 import pytest
 from support.fleets import Night
+from support.gate import Gate
 from support.tiny import Lab, U, Y, var
 
 from convoy.checker.record import Record
@@ -26,7 +27,8 @@ def lab(tmp_path_factory):
     lab.model(
         "pack", pack, new="V[2] = 400", setup="if (!has_stop) return ERROR", step="V[2] -= h * V[1] * V[3]"
     )
-    lab.model("inverter", [U, Y], 2, get="if (!V[1]) abort(); V[2] = 1000 / V[1]", step="usleep(2000)")
+    inverter = [U, Y, var("pace", 3, "input")]
+    lab.model("inverter", inverter, 2, get="if (!V[1]) abort(); V[2] = 1000 / V[1]", step="usleep(2000)")
     lab.model("divides", [U, Y], get="if (!V[1]) return ERROR; V[2] = 1000 / V[1]")
     lab.model("unread", [U, Y], set="V[9] = 1", get="if (!V[9]) return ERROR; V[2] = 400 - V[1]")
     spoils = "V[2] += h * (1 - V[1] / 1000); if (++V[9] == 150) V[3] = NAN"
@@ -41,8 +43,9 @@ def lab(tmp_path_factory):
 @pytest.fixture(scope="module")
 def night(lab):
     (lab.folder / "fleet.toml").write_text("[brokers]\ncount = 1\n" + "".join(map(SUPPLIER.format, "st")))
+    (gate := Gate(lab.folder, 100)).join([])
     with Fleet.up(lab.folder / "fleet.toml", lab.folder / "fleet") as fleet, Client(fleet.profile) as client:
-        yield Night(lab.folder, [lab.folder / "run.toml"], fleet, client)
+        yield Night(lab.folder, [lab.folder / "run.toml"], fleet, client, gate)
 
 
 def submit(lab, night, units, *wires, **keywords):
@@ -53,10 +56,13 @@ def submit(lab, night, units, *wires, **keywords):
 
 def test_a_loop_that_needs_care_is_rebuilt_the_same_way_and_stops_at_its_limit(lab, night):
     units = {"inverter": "inverter", "pack": "pack\nparameters = { y = 500 }"}
-    more = '[constants]\nk = 10\n[stops.empty]\nsignal = "pack.y"\nmin = 250'
+    more = '[constants]\nk = 10\n[stops.empty]\nsignal = "pack.y"\nmin = 250' + night.gate.unit(
+        "inverter.pace"
+    )
     batch = submit(lab, night, units, *LOOP, ("constants.k", "pack.k"), stop=12, more=more)
-    run = night.until(batch, lambda run: (run.saved_step or 0) > 0 or run.error)
-    night.fleet.kill(*(unit.host for unit in run.units.values()))
+    run = night.until(batch, lambda run: night.gate.reached(run) or run.error)
+    night.fleet.kill(*(run.units[unit].host for unit in units))
+    night.gate.release()
     (run,) = night.client.wait(batch)
     night.assert_matches_reference([run])
     result = night.client.result(run)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import tomli_w
 from support.fleets import Night, convoy
+from support.gate import Gate
 from support.waiting import can_restore, until
 
 from convoy.client.api import Client
@@ -20,13 +21,15 @@ from convoy.fleet.fleet import Fleet
 
 
 @contextmanager
-def running(folder, example, **eastwork):
+def running(folder, example, held_at=None, feeds=(), **eastwork):
     scenarios = save(example, folder)
+    if gate := held_at and Gate(folder, held_at):
+        gate.join(scenarios, *feeds)
     document = tomllib.loads((folder / "fleet.toml").read_text())
     document["suppliers"]["eastwork"] |= {"scouts": False, **eastwork}
     (folder / "fleet.toml").write_text(tomli_w.dumps(document))
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet, Client(fleet.profile) as client:
-        yield Night(folder, scenarios, fleet, client)
+        yield Night(folder, scenarios, fleet, client, gate)
 
 
 def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
@@ -34,14 +37,18 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
         return list((tmp_path / "vault").glob(f"eastwork/{kind}/*/*.whole"))
 
     def is_restorable(run):
-        return can_restore(tmp_path / "vault", run.id, 1, run.saved_step)
+        return can_restore(tmp_path / "vault", run.id, 2, run.saved_step)
 
     # A step costs 1 ms. A cheap model would take no snapshot, as its replay is quicker than a download.
     example = make("exact", 1, 8000, 1)
     example.scenarios = [Scenario("A costly unit", {"pack": Unit("eastwork", "cells_finest")}, [])]
-    with running(tmp_path, example, vault="vault", exact_state=True, recovery_target_s=1e-4) as night:
+    settings = {"vault": "vault", "exact_state": True, "recovery_target_s": 1e-4}
+    with running(tmp_path, example, 500, ["pack.current"], **settings) as night:
         batch = night.client.submit(night.scenarios).batch
-        until(lambda: in_vault("models") and is_restorable(*night.client.status(batch)))
+        while not is_restorable(night.until(batch, night.gate.reached)):
+            night.gate.hold_at(night.gate.step + 500)
+            assert night.gate.step < example.steps
+        until(lambda: in_vault("models"))
         night.fleet.kill("eastwork")
         fmu = tmp_path / "models" / "eastwork" / "cells_finest.fmu"
         original = fmu.read_bytes()
@@ -50,6 +57,7 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
         for node in night.fleet.status("eastwork"):
             shutil.rmtree(node.data)
         night.fleet.start("eastwork")
+        night.gate.release()
 
         (run,) = night.client.wait(batch)
         assert run.recoveries[-1].is_restore
@@ -76,7 +84,9 @@ def test_a_host_that_cannot_write_its_audit_log_runs_nothing_until_it_can(tmp_pa
 
 
 def test_a_host_joins_with_one_command_and_takes_over_from_one_that_is_drained(tmp_path):
-    with running(tmp_path, make("exact", 1, 1000, 1), hosts=1) as night:
+    example = make("exact", 1, 200, 1)
+    example.scenarios[0].connections[0].target = "gate.u"  # it was east.u
+    with running(tmp_path, example, 100, ["east.u"], hosts=1) as night:
         batch = night.client.submit(night.scenarios).batch
         run = night.until(batch, lambda run: (run.saved_step or 0) > 0)
         invitation = convoy("invite", "host", "eastwork", profile=night.fleet.operator_profile).stdout
@@ -91,6 +101,7 @@ def test_a_host_joins_with_one_command_and_takes_over_from_one_that_is_drained(t
                 convoy("host", "drain", "--timeout", 120, "--config", old.config)
                 assert night.client.status(batch)[0].units["east"].host == "eastwork-new"
                 night.fleet.kill("eastwork-1")
+                night.gate.release()
                 convoy("host", "check", "--config", config)
                 night.assert_matches_reference(night.client.wait(batch))
                 entries = json.loads(convoy("host", "audit", run.id, "--json", "--config", config).stdout)

@@ -8,11 +8,8 @@ import psutil
 import pytest
 from support import windows
 from support.lab import GAIN, U, Y, var
-from support.waiting import until
 
-from convoy import Client
 from convoy.errors import Refused
-from convoy.fleet.fleet import Fleet
 from convoy.fmi.package import windows as installed
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
@@ -39,15 +36,15 @@ def ring(gains, steps, h):
 def test_a_loop_with_windows_models_has_scouts_and_keeps_every_bit_through_a_kill(lab):
     windows.fmu(lab, "old", [U, Y, GAIN], step=LAG)
     windows.fmu(lab, "new", [U, Y, GAIN], 3, supplier="t", step=LAG)
-    lab.fmu("linux", [U, Y, GAIN], supplier="u", step=LAG)
+    lab.fmu("linux", [U, Y, GAIN, var("pace", 4, "input", 0)], supplier="u", step=LAG)
+    gate = lab.gate(3000)
     lab.up(hosts=2, round_trip_ms=80, more="wine = true\nscouts = true")
     units = {"a": ("old", "parameters = { gain = -0.5 }"), "b": "t/new", "c": "u/linux"}
-    scenario = lab.scenario("run", units, LOOP, step=0.01, stop=60)
+    scenario = lab.scenario("run", units, LOOP, step=0.01, stop=60, more=gate.unit("c.pace"))
     assert not lab.convoy("check", scenario).returncode
-    with Client(lab.dir / "profile.toml") as client:  # on busy cores, a command's kill comes too late
-        run = client.submit(lab.folder / scenario).runs[0].id
-        until(lambda: (client.run(run).saved_step or 0) > 100)
-        Fleet(lab.dir).kill(client.run(run).units["a"].host)
+    run = lab.submit(scenario)
+    lab.fleet("kill", lab.wait(run, gate.reached)["units"]["a"]["host"])
+    gate.release()
     columns = lab.columns(run)
     assert [columns[f"{unit}.y"] for unit in "abc"] == ring([-0.5, 1, 1], 6000, 0.01)
     assert columns == lab.reference()

@@ -2,6 +2,9 @@
 
 import pytest
 from support.lab import U, Y, tells_of_a_failed_start, var
+from support.waiting import until
+
+from convoy import Client
 
 AT = var("at", 3, "parameter", 0)
 
@@ -152,10 +155,13 @@ def test_a_stop_time_past_a_models_data_fails_the_run_and_is_not_taken_for_its_h
 
 @pytest.mark.heavy
 def test_an_error_fails_its_run_on_the_only_host_though_that_drains(lab):
-    """It is a race: the error may come before the drain."""
-    lab.fmu("m", [Y, AT], step="if (R[3]) { usleep(20000); if (m->s.k == 500) return 3; }")
+    lab.fmu("m", [U, Y, AT], step="if (R[3] && m->s.k == 500) return 3;")
+    gate = lab.gate(100)
     lab.up()
-    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { at = 1 }")}, stop=100))
-    lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
-    lab.convoy("host", "drain", "--config", lab.dir / "nodes/s-1/host.toml", "--timeout", 40)
+    units = {"a": ("m", "parameters = { at = 1 }")}
+    lab.wait(run := lab.submit(lab.scenario("run", units, stop=100, more=gate.unit("a.u"))), gate.reached)
+    lab.convoy("host", "drain", "--config", lab.dir / "nodes/s-1/host.toml", "--timeout", 1)
+    with Client(lab.dir / "profile.toml") as client:
+        until(lambda: any(host.draining for host in client.hosts()))
+    gate.release()
     assert lab.wait(run, lambda status: "No host of s" in str(status["notes"]))["state"] == "failed"

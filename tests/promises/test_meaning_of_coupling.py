@@ -88,18 +88,21 @@ def test_a_fleet_gives_them_too_though_a_host_dies(lab):
     systems.build(tiny.Lab(lab.folder))
     kinds = [("plain", "clocked")] * 5 + [("plain", "loner")] * 3
     paths = [systems.write(Random(n), lab.folder / f"run{n}.toml", 300, kind) for n, kind in enumerate(kinds)]
+    gate = lab.gate(100)
+    held = [lab.write(f"held-{path.name}", path.read_text() + gate.unit()) for path in paths]
     lab.up(hosts=2, round_trip_ms=10, more="scouts = true\nexact_state = true")
     assert " s: n" in lab.convoy("check", *paths).stdout  # the loops' lags
     with Client(lab.dir / "profile.toml") as client:
         assert all(0 < run.total_s < math.inf for run in client.forecast(paths).runs)
-        batch = client.submit(paths)
+        batch = client.submit(held)
         status = lab.wait(batch.runs[0].id, lambda status: (status["saved_step"] or 0) > 0)
         assert not lab.fleet("kill", next(iter(status["units"].values()))["host"] or "s-1").returncode
+        gate.release()
         runs = client.wait(batch)
         for path, run in zip(paths, runs, strict=True):
             assert run.state == "finished", run.error
             result, expected = client.result(run), as_bits(lockstep.run(path, lab.folder / "models", 301))
-            assert as_bits(result.table().to_pydict()) == expected
+            assert as_bits(result.table().drop_columns("gate.y").to_pydict()) == expected
     loops = [loop for run in runs for loop in run.loops]
     assert any(loop.scout_cpu_s for loop in loops)
     assert not any(word in (loop.scouts_off or "") for loop in loops for word in ("disagreed", "internal"))

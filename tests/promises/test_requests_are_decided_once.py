@@ -14,8 +14,8 @@ pytestmark = pytest.mark.xdist_group("requests")
 
 @pytest.fixture(scope="module")
 def night(tmp_path_factory):
-    """A run that must last until it is cancelled needs `--no-scouts`."""
-    with running(tmp_path_factory.mktemp("night"), "demo", runs=1, steps=20_000) as night:
+    """Its runs last until they are cancelled."""
+    with running(tmp_path_factory.mktemp("night"), "demo", runs=1, steps=20, held_at=10) as night:
         yield night
 
 

@@ -79,8 +79,7 @@ def running(
     With `held_at`, no run saves a later step until `night.gate` lets it.
     """
     scenarios = save(make(example, runs, steps, seed) if isinstance(example, str) else example, folder)
-    if gate := held_at is not None and Gate(folder, held_at):
-        for file, lines in (folder / "fleet.toml", gate.supplier), *((s, gate.unit()) for s in scenarios):
-            file.write_text(file.read_text() + lines)
+    if gate := held_at and Gate(folder, held_at):
+        gate.join(scenarios)
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet, Client(fleet.profile) as client:
-        yield Night(folder, scenarios, fleet, client, gate or None)
+        yield Night(folder, scenarios, fleet, client, gate)

@@ -8,7 +8,8 @@
 
 The gate has a supplier and a host of its own, and only it waits. So the other models stay contained and pure,
 and idle between steps, where no hang watch sees them. Units that it feeds stop one step after it. Any others
-compute on, but their rows are not saved and the run does not end.
+compute on, though the run saves nothing more and does not end. A unit that has sent its last row is not
+recovered, so let the gate feed any unit whose recovery a test expects.
 """
 
 from pathlib import Path
@@ -45,7 +46,7 @@ class Gate:
 
     def __init__(self, folder: Path, step: int):
         """Writes its model to `folder/models/gate`."""
-        self._file = folder / "gate" / "hold"
+        self._fleet, self._file = folder / "fleet.toml", folder / "gate" / "hold"
         self._file.parent.mkdir(parents=True)
         top = _TOP.replace("HOLD", str(self._file))
         snippets.build(folder / "models/gate/gate.fmu", top, start="y = u;", step=_STEP)
@@ -63,6 +64,11 @@ class Gate:
         """Its lines of a scenario, with connections to these inputs."""
         wires = "".join(f'[[connections]]\nfrom = "gate.y"\nto = "{each}"\n' for each in feeds)
         return f'\n[units.gate]\nmodel = "gate/gate"\nparameters.gain = 2\n{wires}'
+
+    def join(self, scenarios: list[Path], *feeds: str) -> None:
+        """Adds those lines to `folder/fleet.toml` and to these files."""
+        for file, lines in (self._fleet, self.supplier), *((each, self.unit(*feeds)) for each in scenarios):
+            file.write_text(file.read_text() + lines)
 
     def hold_at(self, step: int) -> None:
         """For every run with a gate. One that is under way can only be moved to a later step."""

@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager, contextmanager
 import tomli_w
 from msgspec import structs
 from support.fleets import Night
+from support.gate import Gate
 from support.net import Recorder
 from support.waiting import until
 
@@ -27,15 +28,17 @@ STEP_S = 0.01
 
 
 @contextmanager
-def fleet_of(folder, suppliers, brokers=1):
+def fleet_of(folder, suppliers, brokers=1, held_at=None):
     """Each supplier's FMUs are in `folder/models/SUPPLIER`. With one broker, all runs share a master."""
     tables = {
         name: {"hosts": 1, "round_trip_ms": 2, "cores": 16, "models": f"models/{name}"} | keys
         for name, keys in suppliers.items()
     }
     (folder / "fleet.toml").write_text(tomli_w.dumps({"brokers": {"count": brokers}, "suppliers": tables}))
+    if gate := held_at and Gate(folder, held_at):
+        gate.join([])
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet, Client(fleet.profile) as client:
-        yield Night(folder, [], fleet, client)
+        yield Night(folder, [], fleet, client, gate)
 
 
 def scenario(name, steps, units, wires=()):

@@ -93,8 +93,18 @@ def test_they_give_what_fmpy_gives_in_every_format(tmp_path, monkeypatch, capfd)
         more_units, more_wires, more_expected = echoes(version)
         units, wires, expected = units | more_units, wires + more_wires, expected | more_expected
 
+    # The gate holds the ring through an echo, which `deaf` does not hear.
+    units |= {"gate": ("gate/gate", {"gain": 2.0}), "held": ("birch/echo3", {})}
+    wires.remove(("rounds.y", "deaf.u"))
+    wires += [
+        ("rounds.count", "held.Int32_in"),
+        ("held.Float64_out", "deaf.u"),
+        ("gate.y", "held.Float64_in"),
+    ]
+
     keen = {"scouts": True, "exact_state": True, "recovery_target_s": 1e-4}
-    with fleet_of(tmp_path, {"ash": keen | {"defaults": {"images": False}}, "birch": keen}) as night:
+    suppliers = {"ash": keen | {"defaults": {"images": False}}, "birch": keen}
+    with fleet_of(tmp_path, suppliers, held_at=STEPS // 2) as night:
         assert night.fleet.model_problems() == []
         with pytest.raises(Refused, match="ash/unrepeatable does not repeat itself"):
             night.client.submit(scenario("never", 5, {"a": "ash/unrepeatable"}))
@@ -102,6 +112,7 @@ def test_they_give_what_fmpy_gives_in_every_format(tmp_path, monkeypatch, capfd)
         night.until(batch, lambda run: (run.saved_step or 0) > STEPS // 6 or run.ended_at)
         night.fleet.kill("ash")
         night.fleet.start("ash")
+        night.gate.release()
         (run,) = night.client.wait(batch)
         assert (run.state, run.error) == ("finished", None)
         assert {recovery.unit for recovery in run.recoveries} == {n for n in units if "ash/" in units[n][0]}

@@ -84,13 +84,13 @@ def test_a_run_that_is_submitted_while_the_last_old_host_drains_goes_to_an_updat
 @pytest.mark.parametrize(("days", "loses_disk"), [("29", False), ("29", True), ("30", True)])
 def test_a_hidden_output_that_tells_of_the_licence_strands_no_run(lab, monkeypatch, days, loses_disk):
     monkeypatch.setenv("LICENCE_DAYS", "30")
-    variables = [Y, GAIN, var("licence_days_left", 4, "output")]
-    step = "R[2] += h; if (R[3] == 2) usleep(2000);"
-    lab.fmu("m", variables, new='R[4] = atof(getenv("LICENCE_DAYS"));', step=step)
+    variables, gate = [U, Y, var("licence_days_left", 4, "output")], lab.gate(100)
+    lab.fmu("m", variables, new='R[4] = atof(getenv("LICENCE_DAYS"));', step="R[2] += h;")
     lab.up(more='policy.m.outputs = ["y"]')
-    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=300))
-    lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    run = lab.submit(lab.scenario("run", {"a": "m"}, stop=300, more=gate.unit("a.u")))
+    lab.wait(run, gate.reached)
     lab.fleet("kill", "s-1")
+    gate.release()
     monkeypatch.setenv("LICENCE_DAYS", days)
     if loses_disk:
         shutil.rmtree(lab.dir / "nodes/s-1/data/models")
@@ -197,13 +197,13 @@ def test_a_changed_output_makes_a_new_platform_once_it_is_published(lab, monkeyp
 
 
 def test_a_change_of_the_published_outputs_strands_no_run(lab):
-    lab.fmu(
-        "m", [Y, GAIN, var("inner", 4, "output")], step="R[2] += h; R[4] = 1; if (R[3] == 2) usleep(2000);"
-    )
+    lab.fmu("m", [U, Y, var("inner", 4, "output")], step="R[2] += h; R[4] = 1;")
+    gate = lab.gate(100)
     lab.up(more='policy.m.outputs = ["y"]')
-    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=100))
-    lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    run = lab.submit(lab.scenario("run", {"a": "m"}, stop=100, more=gate.unit("a.u")))
+    lab.wait(run, gate.reached)
     lab.fleet("kill", "s-1")
+    gate.release()
     config = lab.dir / "nodes/s-1/host.toml"
     config.write_text(config.read_text().replace('"y"', '"y", "inner"'))
     lab.fleet("start", "s-1")
