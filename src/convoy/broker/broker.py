@@ -35,6 +35,7 @@ from convoy.broker.runs.salvage import OldStore, Salvage
 from convoy.broker.runs.saved_inputs import InputService
 from convoy.broker.runs.seats import SeatRequests
 from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
+from convoy.broker.submit.current_builds import CurrentBuilds
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Resolution
 from convoy.broker.upkeep import (
@@ -63,7 +64,7 @@ from convoy.master.masters import Masters
 from convoy.master.placement import seat_owners
 from convoy.master.placement.host import REST_S
 from convoy.wire.messages import peers as peer_wire
-from convoy.wire.messages.hosting import Load, Offer
+from convoy.wire.messages.hosting import Load, Looked, Offer
 from convoy.wire.messages.leaving import Leave
 from convoy.wire.messages.peers import Beat, PeerMessage, Question, State
 from convoy.wire.messages.receipts import Receipts
@@ -165,8 +166,9 @@ class Broker:
         self._seats = SeatRequests(cluster)
         self._removal = BrokerRemoval(cluster)
         self.verdicts = Verdicts(cluster)
+        self._builds = CurrentBuilds(cluster, shell.to_host)
         self._dispatcher = dispatcher = Dispatcher(
-            cluster, startup_check, held, self.verdicts, random, shell.resolve
+            cluster, startup_check, held, self.verdicts, random, shell.resolve, self._builds
         )
         self.ownership = ownership.Ownership(cluster, Random(seed))
         self._retention = Retention(cluster, dispatcher.customers.surveyor, self.ownership)
@@ -523,6 +525,9 @@ class Broker:
             return
         if type(message) is AskInputs:
             self._tasks.spawn(self._inputs.serve(host, message)).then(partial(self._shell.to_host, host.name))
+            return
+        if type(message) is Looked:
+            self._builds.hear(host.name, message)
             return
         if type(message) is Offer:
             message = self.cluster.catalogue.hear(host.company, host.name, message)

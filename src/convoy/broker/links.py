@@ -21,7 +21,7 @@ from convoy.wire.link.abridging import Abridging
 from convoy.wire.link.channel import Link
 from convoy.wire.link.parcels import PIECE_BYTES, is_of_unknown_kind
 from convoy.wire.messages.admin import AnyRequest
-from convoy.wire.messages.hosting import Interfaces, Load, Message, Offer
+from convoy.wire.messages.hosting import Interfaces, Load, Looked, Message, Offer
 from convoy.wire.messages.peers import Beat, BriefBeat, PeerMessage, State
 from convoy.wire.messages.receipts import Receipt, Receipts
 from convoy.wire.messages.requests import MAX_OPEN_REQUESTS, Failure, Given, Reply, Rows, SharedTable, Shown
@@ -45,7 +45,9 @@ _OVER_BUDGET = f"the open requests of these credentials would take over {PARTY_R
 INBOX_BYTES = 256 << 20  # of all hosts' messages
 _DECODED_BYTES = 256  # what a message takes beyond its bytes
 # Their lists can take many times their bytes once decoded, so they wait encoded.
-_GROWING = frozenset({Declined, Offer, Interfaces, Receipts, Ledger, Strays, Reading, Attached, Failed})
+_GROWING = frozenset(
+    {Declined, Offer, Interfaces, Looked, Receipts, Ledger, Strays, Reading, Attached, Failed}
+)
 _Arrival = tuple[Link, FromHost | bytes, int]  # with the bytes that it counts as
 _decode_from_host = msgpack.Decoder(FromHost).decode
 

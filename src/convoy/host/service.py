@@ -47,7 +47,17 @@ from convoy.wire.link.channel import Link
 from convoy.wire.link.dialer import Dialer
 from convoy.wire.link.route import Route
 from convoy.wire.messages.access_policy import model_of
-from convoy.wire.messages.hosting import Brokers, Elsewhere, Load, Message, Offer, OfferHeard, Pins
+from convoy.wire.messages.hosting import (
+    Brokers,
+    Elsewhere,
+    Load,
+    Look,
+    Looked,
+    Message,
+    Offer,
+    OfferHeard,
+    Pins,
+)
 from convoy.wire.messages.saved_inputs import SavedInputs
 from convoy.wire.messages.stepping import ForCopy, Guess, Inputs, ToHost
 from convoy.wire.trust.identity import Barred, Credentials
@@ -55,6 +65,7 @@ from convoy.wire.trust.identity import Barred, Credentials
 logger = logging.getLogger(__name__)
 
 _CHORES_S = 2.0
+_LOOKS_AT_ONCE = 32
 _DISK_PATIENCE_S = 3.0
 _START_PATIENCE_S = 5.0  # for models to be prepared, before it goes online with those that are
 _READY_PATIENCE_S = 240.0  # the same, before a new host counts as ready
@@ -99,6 +110,7 @@ class Service:
         self._closed = False
         self._files = count()
         self._tasks = Background()
+        self._looks = asyncio.Semaphore(_LOOKS_AT_ONCE)
         self._fetches: dict[Path, asyncio.Task[None]] = {}
         self._ready = self._told_to_drain = False
         self._reporting = asyncio.Lock()
@@ -118,6 +130,7 @@ class Service:
             link.send(message)
             return
         if type(message) is Offer:
+            message.looks = True
             self._offers[link].offer(message)
             self._send_offer(link)
             return
@@ -204,6 +217,10 @@ class Service:
             self._offers[link].hear(message)
             self._send_offer(link)
             return
+        if type(message) is Look:
+            if not self._looks.locked():  # on a folder that hangs, they would pile up
+                self._tasks.start(self._answer_look(broker, message))
+            return
         if type(message) is Elsewhere:
             self._watcher.hear(broker, message, self._links)
         if broker in self._ungreeted:
@@ -221,6 +238,11 @@ class Service:
         if isinstance(message, Brokers):
             self._brokers.hear(broker, message)
             self._follow_brokers()
+
+    async def _answer_look(self, broker: str, look: Look) -> None:
+        with suppress(OSError):  # the next refresh reports a folder that cannot be read
+            async with self._looks:
+                self.send(broker, Looked(look.number, await self._library.files_now(look.models)))
 
     def disconnected(self, link: Link) -> None:
         self._offers.pop(link, None)

@@ -146,6 +146,7 @@ class Report:
             result.notes += self._treatments(self._supervisor)
         if self._supervisor and not self._supervisor.exchange.settled:
             result.notes.append(UNSETTLED)
+        result.notes[:0] = self._job.plan.stated.builds
         return result
 
     def _treatments(self, supervisor: CopySupervisor) -> Iterator[str]:

@@ -20,6 +20,7 @@ from convoy.broker.restore.startup_check import StartupCheck
 from convoy.broker.runs import survival, unread_archive
 from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.verdicts import Verdicts
+from convoy.broker.submit.current_builds import CurrentBuilds
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Gone, Resolution, Submissions
 from convoy.errors import ConvoyError, Refused, Unavailable
@@ -49,6 +50,7 @@ class Dispatcher:
         verdicts: Verdicts,
         random: Random,
         resolve: Callable[[Order], Resolution],
+        builds: CurrentBuilds,
     ) -> None:
         self.stopping = False
         self._cluster = cluster
@@ -56,7 +58,7 @@ class Dispatcher:
         self._startup_check = startup_check
         self._held = held
         self._verdicts = verdicts
-        self._submissions = Submissions(cluster, random, resolve)
+        self._submissions = Submissions(cluster, random, resolve, builds)
         self._tickets = Tickets(cluster, random)
         self._tokens = Tokens(cluster)
         self.customers = CustomerRequests(cluster, held.tables)

@@ -219,6 +219,10 @@ class Catalogue:
             current = max(alike, key=lambda v: (serving[v], v), default=current)
         return (current, *sorted({*offered, *self._returning(model)} - {current}))
 
+    def current_build(self, model: str) -> str:
+        """Its hash, or "" for a model that is unknown."""
+        return next(map(self._build, self.versions(model)), "")
+
     def _build(self, version: Version) -> str:
         return self._decoded(version).sha256
 

@@ -24,7 +24,7 @@ from convoy.scenario.model import limits
 from convoy.scenario.model.definition import Scenario, at
 from convoy.scenario.model.interface import CELL_BYTES, Interface
 from convoy.scenario.model.plan import Group, GroupSpec, Plan, UnitSpec
-from convoy.scenario.resolve import dates
+from convoy.scenario.resolve import build_remarks, dates
 from convoy.scenario.resolve.cases import Cases
 from convoy.scenario.resolve.implied_units import ImpliedUnits
 from convoy.scenario.resolve.resolver import notes, resolve_all
@@ -64,6 +64,7 @@ class Order(Struct):
     at_once: int = limits.SCENARIOS  # the first so many get their logs now, and the others wait
     unoffered: dict[str, int] = {}  # by model: the reason
     others: list[str] = []  # the customer's models that are not in `models`
+    outdated: list[str] = []  # models whose current build is no longer their owner's file
 
 
 class Resolved(Struct, gc=False):
@@ -96,6 +97,7 @@ class Digest(Struct, tag=True):
     """The first piece: of what is submitted, and not of where the files lay or how their paths were spelt."""
 
     digest: bytes
+    models: list[str]  # that the batch uses
 
 
 class Runs(Struct, tag=True):
@@ -192,6 +194,7 @@ class _Resolver:
                     raise Refused(unoffered.explain(lacking, self._order.unoffered[lacking]))
             offered += [_named(model) for model in sorted({*models, *self._order.others} - wanted)]
         (plan,) = resolve_all([scenario], offered, self._order.costs_s, self._implied)
+        plan = build_remarks.added(plan, offered, self._order.outdated)
         if self._order.batch:
             plan = dates.dated(plan, offered, int(self._order.submitted_at))
         return _with_needs(plan, scenario, offered), offered
@@ -242,17 +245,15 @@ def _waiting_runs(runs: Iterator[_Run]) -> Iterator[Part]:
 
 def _pieces(order: Order) -> Iterator[Piece]:
     parcel = unpack_scenarios(order.scenarios)
-    if order.others:
-        scenarios, known = (
-            map(parcel.bare_scenario, range(len(parcel.entries))),
-            {*order.models, *order.others},
-        )
+    if order.others or order.batch:
+        scenarios = map(parcel.bare_scenario, range(len(parcel.entries)))
+        known = {*order.models, *order.others}
         used = known.intersection(unit.model for each in scenarios for unit in each.units.values())
         if not used <= order.models.keys():
             yield Uses(sorted(used))
             return
-    if order.batch:
-        yield Digest(_digest(parcel))
+        if order.batch:
+            yield Digest(_digest(parcel), sorted(used))
     resolver, stored_bytes = _Resolver(order, parcel), 0
     runs, said = resolver.runs(), resolver.said
     for piece in chain[Runs | Part](_first_runs(order, islice(runs, order.at_once)), _waiting_runs(runs)):

@@ -31,6 +31,7 @@ from convoy.broker.directory.batches import Batch, Details, DiskUse, Later, Slot
 from convoy.broker.directory.entries import Abandoned
 from convoy.broker.runs import disk_budget
 from convoy.broker.runs.local_runs import STORE_S
+from convoy.broker.submit.current_builds import CurrentBuilds
 from convoy.broker.submit.resolving import (
     Digest,
     Finished,
@@ -115,8 +116,10 @@ class _Outcome(NamedTuple):
 class Submissions:
     """Checks batches of scenarios, and stores those that are submitted."""
 
-    def __init__(self, cluster: Cluster, random: Random, resolve: Callable[[Order], Resolution]) -> None:
-        self._cluster = cluster
+    def __init__(
+        self, cluster: Cluster, random: Random, resolve: Callable[[Order], Resolution], builds: CurrentBuilds
+    ) -> None:
+        self._cluster, self._builds = cluster, builds
         self._random = random
         self._start = resolve
         self._settled_s = cluster.tasks.now_s + _SETTLING_S
@@ -143,6 +146,7 @@ class Submissions:
             assert isinstance(first, Digest)
             batch = self._cluster.directory.batch_of_key(who.company, request.key)
             if batch is None:
+                await self._note_outdated(work, first.models, gone)
                 return Proposal(await self._store_batch(who, request, work, first.digest, gone))
         whose = f"batch {batch.id}" + (f" of {batch.submitted_by}" if batch.submitted_by else "")
         if not batch.packed:
@@ -240,6 +244,14 @@ class Submissions:
             packs_jobs, room if batch else limits.SCENARIOS, unoffered=cluster.catalogue.unoffered(customer),
             others=[name for name in names if name not in given],
         )  # fmt: skip
+
+    async def _note_outdated(self, work: _Work, models: list[str], gone: Gone) -> None:
+        """Plans must name such builds, so the work begins again if there are any."""
+        if outdated := await self._builds.outdated(models):
+            work.resolution.close()
+            work.order.outdated = outdated
+            work.resolution = self._start(work.order)
+            await self._next(work, gone)  # the digest again
 
     async def _next(self, work: _Work, gone: Gone) -> Piece:
         tasks, piece = self._cluster.tasks, None

@@ -46,6 +46,7 @@ class Probe(Struct, frozen=True):
     images_problem: str | None = "its probe did not get that far"  # why it can have none
     purity_problem: str | None = "it is open"
     differing: tuple[str, ...] = ()  # the outputs that do not repeat themselves, if all the others do
+    fails_at_once: bool = False  # with its default parameters, it completed no step
 
 
 class Restore(Struct, frozen=True):
@@ -143,6 +144,7 @@ def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Pr
         memory_bytes=first.memory_bytes,
         restores=repeatable and restore_problem is None,
         problem=first.problem or second.problem,
+        fails_at_once=bool(first.problem) and max(first.rows, default=0) < 1,
         restore_problem=restore_problem if repeatable else "it does not repeat itself",
         scouts_problem=second.scouts_off,
     )

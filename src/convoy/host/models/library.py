@@ -90,6 +90,11 @@ class Library(OnOffer):
         own = {each.label: each.terms[0] for each in versions if each.terms and not each.is_borrowed}
         return files, {label: terms for label, terms in own.items() if label not in files}
 
+    async def files_now(self, names: Iterable[str]) -> dict[str, str]:
+        """By model, the hash of its owner's file, if it is a build that this host has prepared."""
+        files, wanted = await in_thread(lambda: scan(self._config.models)), set(names)
+        return {v.name: v.sha256 for v in self._versions.values() if v.name in wanted and is_in(files, v)}
+
     @property
     def has_looked(self) -> bool:
         """Whether it has read the folder since the policy last changed."""

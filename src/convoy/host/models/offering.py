@@ -51,6 +51,7 @@ def offer_of(
         scouts_problem=prepared.scouts_problem if chosen(config.scouts, name) else None,
         exact_state=model.is_contained or is_vouched_for,
         loadable=prepared.loadable,
+        fails_at_once=prepared.fails_at_once,
         own_process=bool(model.own_process),
         date_days=config.policy_of(name).access().date_days,
     )

@@ -42,6 +42,7 @@ class Prepared(Struct):
     purity_problem: str | None = None
     fmu_checksum: int = 0
     loadable: bool = True
+    fails_at_once: bool = False
     differing: tuple[str, ...] = ()  # it is `repeatable` if none of these outputs is published
     address_limit: int = resource.RLIM_INFINITY  # of its probe. No runner starts under `ulimit -v`
 

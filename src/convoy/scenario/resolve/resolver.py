@@ -61,7 +61,7 @@ def resolve_all(
 
 def notes(plan: Plan) -> list[str]:
     """What the engineer should know on submitting: what recovers slowly, and what holds a loop back."""
-    said = [*plan.stated.remarks]
+    said = [*plan.stated.builds, *plan.stated.remarks]
     if replayed := [unit.name for group in plan.groups if not group.exact_state for unit in group.spec.units]:
         said.append(f"if a host is lost, these units recover by replay from step 0: {', '.join(replayed)}")
     stages: dict[int, list[Group]] = {}

@@ -88,6 +88,21 @@ class Offer(Message):
     unoffered: dict[str, int] = {}  # of `unready`, those that it has taken up, with a reason of `unoffered`
     # Opaque ids. A supplier's hosts that have one in common may share a machine or a scratch disk.
     surroundings: Annotated[tuple[Annotated[str, Meta(max_length=64)], ...], Meta(max_length=4)] = ()
+    looks: bool = False  # its models come from a folder, so it answers a `Look`
+
+
+class Look(Message):
+    """Broker to host, as a batch is submitted: which builds are these models' files right now?"""
+
+    number: int
+    models: list[str]
+
+
+class Looked(Message):
+    """Host to broker, once it has read its folder after that `Look`."""
+
+    number: int
+    builds: Annotated[dict[str, str], Meta(max_length=10_000)]  # none for a file that is new or gone
 
 
 class Elsewhere(Message):

@@ -24,6 +24,8 @@ from convoy.wire.messages.hosting import (
     Elsewhere,
     Interfaces,
     Load,
+    Look,
+    Looked,
     Message,
     Offer,
     OfferHeard,
@@ -372,6 +374,7 @@ ToHost = (
     | Detach
     | Release
     | OfferHeard
+    | Look
 )
 FromCopy = Reserved | Declined | Reading | Resumed | Attached | Outputs | Scouted | Failed | Lost | Outlook
-FromHost = Offer | Interfaces | Load | Receipts | Ledger | Strays | Leave | AskInputs | FromCopy
+FromHost = Offer | Interfaces | Looked | Load | Receipts | Ledger | Strays | Leave | AskInputs | FromCopy

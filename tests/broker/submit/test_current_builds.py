@@ -1,0 +1,57 @@
+"""A run on a build that is not its owner's file says so, and a silent host holds up no submission."""
+
+import pytest
+from msgspec.structs import replace
+from support import front
+from support.front import Cluster, ring
+
+from convoy.wire.messages.hosting import Look, Looked, Offer
+
+
+@pytest.fixture
+def folders(monkeypatch):
+    """By host: its files' hashes by model, or None if it never answers. Others have what they offer."""
+    files, send, from_broker = {}, front.Host.send, front.Host.from_broker
+
+    def offer(host, broker, message):
+        send(host, broker, replace(message, looks=True) if isinstance(message, Offer) else message)
+
+    def hear(host, broker, message):
+        if not isinstance(message, Look):
+            from_broker(host, broker, message)
+        elif (own := files.get(host.name, {host.interface.name: host.interface.sha256})) is not None:
+            send(host, broker, Looked(message.number, own))
+
+    monkeypatch.setattr(front.Host, "send", offer)
+    monkeypatch.setattr(front.Host, "from_broker", hear)
+    return files
+
+
+def submitted(cluster):
+    """The notes about builds, and how long that took."""
+    began_s, reply = cluster.now_s, cluster.demand(cluster.submission([ring(), ring()]))
+    return (
+        [note for note in reply.notes if "build" in note],
+        cluster.now_s - began_s,
+        [run.id for run in reply.runs],
+    )
+
+
+@pytest.mark.parametrize("files", [{}, {"toy": "f" * 64}], ids=["not probed yet", "not yet heard of"])
+def test_a_file_that_was_replaced_a_moment_ago_is_noticed(folders, files):  # bug 4044
+    cluster = Cluster(hosts=2)
+    assert submitted(cluster)[0] == []
+    folders.update({"ash-1": files, "ash-2": files})
+    [note], _, runs = submitted(cluster)
+    assert "of ash/toy was not current" in note
+    assert all(status.state == "finished" and note in status.notes for status in cluster.finish(runs))
+
+
+def test_one_silent_host_costs_no_time_and_all_only_a_little(folders):
+    cluster = Cluster(hosts=2)
+    folders.update({"ash-1": None, "ash-2": {}})
+    notes, took_s, _ = submitted(cluster)
+    assert notes and took_s < 1
+    folders["ash-2"] = None
+    notes, took_s, _ = submitted(cluster)
+    assert not notes and 2 <= took_s < 3
