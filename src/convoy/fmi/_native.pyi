@@ -60,7 +60,7 @@ def check_disks() -> None: ...
 def disk_lack(path: bytes, /) -> int:
     """ENOSPC or EROFS if its disk takes no more, and otherwise 0."""
 
-def watch_addresses() -> None:
+def watch_addresses(is_probe: bool, /) -> None:
     """Starts a thread that notes the socket addresses that this one and its heirs use. Raises OSError."""
 
 def note_steps_from(progress_fd: int, /) -> None:

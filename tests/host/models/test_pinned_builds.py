@@ -12,6 +12,7 @@ from support.library import hurry, offered, opened, pin, put, refresh_until, set
 from support.supplier import host_config
 from support.waiting import find, until
 
+from convoy.fmi.run import leave
 from convoy.host.models import library as library_module
 from convoy.host.models import preparer_pool, vault_builds
 from convoy.host.models.pins import Pinned
@@ -96,6 +97,20 @@ def test_an_open_build_reaches_the_vault_before_any_run_pins_it_and_a_closed_one
 
     asyncio.run(main())
     assert not stored(tmp_path, secret)
+
+
+def test_a_build_from_the_vault_may_reach_what_its_run_began_with(tmp_path):  # bug 4027
+    config = host_config(tmp_path, policy={"lag": Policy(shared_paths=(str(tmp_path),))})
+
+    async def main():
+        old = await deposited(tmp_path, config)
+        library = await opened(config)
+        pin(library, old)
+        await refresh_until(library, lambda: (*old, False) in offered(library))
+        return [leave.grants("run", [library.model(*build[:2])]) for build in offered(library)]
+
+    current, fetched = asyncio.run(main())
+    assert current and fetched == current
 
 
 @pytest.mark.parametrize("source", ["vault", "store"])

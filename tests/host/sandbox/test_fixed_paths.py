@@ -12,12 +12,16 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from support import refusing
 from support.lab import GAIN, U, Y, tells_of_a_failed_start, var
 from support.solvers import needs_namespaces
 from support.waiting import until
 
 from convoy.errors import Refused
+from convoy.fmi.package.model import Access
+from convoy.fmi.probe.describe import unpack
+from convoy.fmi.probe.qualify import probe
 from convoy.fmi.sandbox import confinement, landlock, namespaces
 from convoy.host.owner import config
 
@@ -212,7 +216,9 @@ def test_a_named_pipe_of_the_host_cannot_be_written(lab):
 
 @needs_namespaces
 @pytest.mark.own_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 741: a lock needs only to read its file")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 4026: the reference has no probe to see the lock"
+)
 def test_a_lock_on_a_file_of_the_host_is_the_instances_own(lab):
     (table := mount("/media") / "table").touch()
     start = f'R[2] = !flock(open("{table}", O_RDONLY), LOCK_EX | LOCK_NB);'
@@ -254,7 +260,46 @@ def test_a_name_that_a_models_program_finds_locked_only_stalls_the_run(lab):  # 
     assert lab.wait(run)["state"] == "finished"
 
 
-IN_A_PROGRAM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 741: programs see them all")
+@needs_namespaces
+@pytest.mark.own_mounts
+@pytest.mark.parametrize(
+    ("command", "named"),
+    [
+        ("flock -n /media/table true", 'it locks "/media/table"'),
+        ("echo /proc/[0-9]*", "lists the machine's processes"),
+        ("flock -s /media/table true; flock own true; flock /tmp true; ls / /proc/self/", None),
+    ],
+)
+def test_a_probe_finds_how_instances_could_notice_each_other(lab, command, named):  # bug 741
+    (mount("/media") / "table").touch()
+    start = f'system("{command}"), glob("/proc/*", 0, NULL, &(glob_t){{0}});'
+    model = unpack(lab.fmu("m", [Y], top="#include <glob.h>", leave=start), lab.folder / "unpacked")
+    for access in Access(), Access(network="own"):
+        found = probe(replace(model, access=access))
+        assert not found.missed_server and (named in found.meeting if named else found.meeting is None)
+
+
+@needs_namespaces
+@pytest.mark.own_mounts
+def test_such_a_model_is_offered_once_it_has_host_seats_and_then_never_meets_itself(lab):  # bug 741
+    (table := mount("/media") / "table").touch()
+    start = f'R[2] = !flock(open("{table}", O_RDONLY), LOCK_EX | LOCK_NB);'
+    lab.fmu("m", [Y], top="#include <sys/file.h>", leave=start, step="usleep(20000);")
+    lab.fmu("other", [Y])
+    lab.up()
+    file = lab.scenario("run", {"a": "m"})
+    assert lab.convoy("submit", file).returncode == 2
+    assert '`host_seats = 1` under [policy."m"]' in " ".join(findings(lab).split())
+    with host_file(lab).open("a") as policy:
+        policy.write("\n[policy.m]\nhost_seats = 1\n")
+    until(lambda: not lab.convoy("models", "s/m").returncode)
+    runs = [lab.submit(file) for _ in range(3)]
+    assert [lab.columns(run)["a.y"][-1] for run in runs] == [1, 1, 1]
+
+
+IN_A_PROGRAM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 4026: the reference has no probe"
+)
 
 
 @needs_namespaces

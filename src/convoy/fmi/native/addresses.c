@@ -1,4 +1,5 @@
 /* A thread that notes each socket address that this process, or any that it starts, names to the kernel.
+ * In a probe it also notes the two ways in which an instance could meet another despite its namespaces.
  * It lets every call go on, and judges none: sandbox/calls.py does.
  */
 #include "module.h"
@@ -7,14 +8,18 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <stdatomic.h>
+#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/un.h>
 
+#include "neighbours.h"
 #include "own_thread.h"
 
 #if defined(__x86_64__)
@@ -27,7 +32,9 @@ enum { SOCKET_OF_32_BITS = 281 };
 enum { SOCKETCALL = 102, MOST_NOTES = 2048, SWITCH_AT_ONCE = 1 };
 
 typedef struct {
-    char use; /* 'c' it connects to the address, 'd' it sends a datagram there, 's' it serves, '?' unknown */
+    /* 'c' it connects to the address, 'd' it sends a datagram there, 's' it serves, '?' unknown;
+     * 'l' it locks the host's file with that path, 'p' a program of its lists the processes */
+    char use;
     char address[sizeof(struct sockaddr_un) + 1];
     int64_t step; /* that was begun last, at its first use */
 } Note;
@@ -65,6 +72,24 @@ static void note_address(pid_t caller, char use, uintptr_t at, socklen_t size) {
     if (given.sun_family != AF_UNSPEC && given.sun_family != AF_NETLINK) keep(note);
 }
 
+/* All files but its own and the shared ones are read-only to an instance. */
+static void note_lock(pid_t caller, int fd) {
+    char file[48];
+    struct statfs mount;
+    Note note = {'l'};
+    sprintf(file, "/proc/%d/fd/%d", caller, fd);
+    if (!statfs(file, &mount) && mount.f_flags & ST_RDONLY && readlink(file, note.address, sizeof note.address) > 0) keep(note);
+}
+
+/* neighbours.c mends the list for the model's own threads. */
+static void note_listing(pid_t caller, int fd) {
+    char folder[48];
+    sprintf(folder, "/proc/%d/fd/%d", caller, fd);
+    if (!syscall(SYS_tgkill, getpid(), caller, 0) || (fd = open(folder, O_PATH | O_CLOEXEC)) < 0) return;
+    if (lists_processes(fd)) keep((Note){'p'});
+    close(fd);
+}
+
 static void note_call(pid_t caller, const struct seccomp_data *call) {
     const __u64 *arguments = call->args;
     struct msghdr message;
@@ -72,6 +97,8 @@ static void note_call(pid_t caller, const struct seccomp_data *call) {
     case SYS_connect: return note_address(caller, 'c', arguments[1], arguments[2]);
     case SYS_sendto: return note_address(caller, 'd', arguments[4], arguments[5]);
     case SYS_bind: return note_address(caller, 's', arguments[1], arguments[2]);
+    case SYS_flock: return note_lock(caller, arguments[0]);
+    case SYS_getdents64: return note_listing(caller, arguments[0]);
     case SYS_listen: return keep((Note){'s'});
     case SYS_sendmsg: case SYS_sendmmsg:
         for (unsigned i = 0; i < (call->nr == SYS_sendmsg ? 1 : Py_MIN((unsigned)arguments[2], UIO_MAXIOV)); i++)
@@ -100,7 +127,8 @@ static void *watch(void *unused) {
 #define SKIP_UNLESS(value, lines) BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 0, lines)
 #define STOP(number) SKIP_UNLESS(number, 1), RETURN(SECCOMP_RET_USER_NOTIF)
 
-PyObject *watch_addresses(PyObject *module, PyObject *unused) {
+PyObject *watch_addresses(PyObject *module, PyObject *is_probe) {
+    unsigned if_probed = is_probe == Py_True ? SECCOMP_RET_USER_NOTIF : SECCOMP_RET_ALLOW;
     struct sock_filter rules[] = {
         LOAD(offsetof(struct seccomp_data, arch)),
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ARCHITECTURE, 6, 0),
@@ -110,6 +138,12 @@ PyObject *watch_addresses(PyObject *module, PyObject *unused) {
         LOAD(offsetof(struct seccomp_data, nr)),
         STOP(SYS_connect), STOP(SYS_bind), STOP(SYS_listen), STOP(SYS_sendmsg), STOP(SYS_sendmmsg),
         SKIP_UNLESS(SYS_io_uring_setup, 1), RETURN(SECCOMP_RET_ERRNO | ENOSYS), /* its calls pass no filter */
+        SKIP_UNLESS(SYS_getdents64, 1), RETURN(if_probed),
+        SKIP_UNLESS(SYS_flock, 4),
+        LOAD(offsetof(struct seccomp_data, args[1])),
+        BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, LOCK_EX, 0, 1),
+        RETURN(if_probed),
+        RETURN(SECCOMP_RET_ALLOW),
         SKIP_UNLESS(SYS_sendto, 3),
         LOAD(offsetof(struct seccomp_data, args[5])), /* the address's size */
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0, 1, 0),

@@ -27,7 +27,7 @@ static bool is_a_neighbours(pid_t process) {
     return !stat("/proc/self/ns/mnt", &ours) && (stat(mounts, &theirs) || theirs.st_ino != ours.st_ino);
 }
 
-static bool lists_processes(int fd) {
+bool lists_processes(int fd) {
     struct stat folder;
     struct statfs mount;
     return !fstat(fd, &folder) && folder.st_ino == ROOT_OF_PROC && !fstatfs(fd, &mount) && mount.f_type == PROC_SUPER_MAGIC;

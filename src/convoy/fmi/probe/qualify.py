@@ -43,6 +43,7 @@ class Probe(Struct, frozen=True):
     loadable: bool = True
     conduct: Conduct | None = None  # only what any probe on a like host would find
     missed_server: str | None = None  # what it did with sockets that its owner has not declared
+    meeting: str | None = None  # how its instances could notice each other
     images_problem: str | None = "its probe did not get that far"  # why it can have none
     purity_problem: str | None = "it is open"
     differing: tuple[str, ...] = ()  # the outputs that do not repeat themselves, if all the others do
@@ -221,11 +222,11 @@ class _Trials:
         return outcomes
 
     def with_calls(self, first: Outcome, verdict: Probe) -> Probe:
-        """Adds the servers that it misses. That takes one more life if `first` was not watched."""
+        """Adds what the watch of its calls has found. That takes one more life if `first` was not watched."""
         model = self._model
         if confinement.is_confined(model) and not (confinement.is_watched(model) or self._processes.hung):
             (first,) = self.run(Pass(max(first.rows, default=0)), must_watch=True)
-        return replace(verdict, missed_server=first.missed_server)
+        return replace(verdict, missed_server=first.missed_server, meeting=first.meeting)
 
     def differing(self, first: Outcome, verdict: Probe) -> tuple[str, ...]:
         """The outputs that differ between two more lives, unless all do."""

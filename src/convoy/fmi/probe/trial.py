@@ -93,6 +93,7 @@ class Outcome(Struct):
     purity_problem: str | None = None
     values: list[list[float]] = []  # the Float64 outputs of each step from 1 on
     missed_server: str | None = None
+    meeting: str | None = None
     conduct: host_libraries.Conduct | None = None
 
 
@@ -123,6 +124,7 @@ def main() -> None:
         outcome.problem = f"this host has no runners: {error}"
     full_disks.check()
     _, outcome.missed_server = network.missed_server() or (0, None)
+    outcome.meeting = network.meeting()
     child_programs.end(family, folders=[folder])  # its parent would too, but may be gone
     for own in work_dir.glob("unit-*"):  # as on another host, should a saved state hold a path
         shutil.rmtree(own, ignore_errors=True)
@@ -133,7 +135,9 @@ def main() -> None:
 
 def _confine(folder: Path, task: Task) -> Path:
     try:
-        return confinement.confine(folder, task.model, [folder.with_name(_STATES)], task.must_watch)
+        return confinement.confine(
+            folder, task.model, [folder.with_name(_STATES)], is_probe=True, must_watch=task.must_watch
+        )
     except OSError as error:
         raise ConvoyError(f"it could not be started: {error}") from error
 

@@ -1,5 +1,7 @@
 """Tells what an instance does with sockets that its owner has not declared. See journal/own-namespaces.md.
 
+In a probe, it also tells whether the instance could notice another: by a lock, or in the list of processes.
+
 Whether a call was answered plays no part.
 """
 
@@ -15,6 +17,7 @@ from typing import Literal, NamedTuple
 from convoy.fmi import _native
 from convoy.fmi.package.model import Network
 from convoy.fmi.sandbox import namespaces
+from convoy.text import quoted
 
 _NOTE = struct.Struct("=cH109sq")
 _MOST_NAMED = 8
@@ -56,6 +59,7 @@ class Calls:
         own_addresses: Collection[str],
         shared_paths: Collection[str],
         absent: Collection[str],
+        is_probe: bool,
     ) -> None:
         self._absent = absent
         self._network, self._servers, self._own_addresses = network, servers, own_addresses
@@ -63,7 +67,7 @@ class Calls:
         self._judged_bytes = 0
         self._uses: dict[Use, int] = {}  # with the first step of each
         self._served: set[int | bytes] = set()  # as in `Use.place`
-        _native.watch_addresses()
+        _native.watch_addresses(is_probe)
 
     def excuse_so_far(self) -> None:
         self._judged_bytes = len(_native.noted_addresses())
@@ -86,11 +90,23 @@ class Calls:
         optional = f". If it does as well without, add `absent = {json.dumps(entries)}`" * bool(entries)
         return (min(self._uses.values()), f"it {', and '.join(said)}{optional}") if said else None
 
+    def meeting(self) -> str | None:
+        """The first deed by which it could notice another instance."""
+        for note in _NOTE.iter_unpack(_native.noted_addresses()):
+            if note[0] == b"p":
+                return "a program that it starts lists the machine's processes"
+            if note[0] == b"l":
+                path = struct.pack("=H109s", *note[1:3]).rstrip(b"\0")
+                return f"it locks {quoted(os.fsdecode(path))}"
+        return None
+
     def _is_own(self, use: Use) -> bool:
         by_chance = isinstance(use.place, int) and use.place in _BY_CHANCE and 0 in self._served
         return by_chance or use.place in self._served
 
     def _judge(self, use: bytes, family: int, address: bytes) -> Use | None:
+        if use in b"lp":
+            return None
         if family == socket.AF_UNIX:
             return self._judge_file(use == b"s", address.rstrip(b"\0"))
         if family in (socket.AF_INET, socket.AF_INET6):

@@ -22,7 +22,13 @@ _SEARCH_PATHS = ("PATH", "LD_LIBRARY_PATH", "LD_PRELOAD", HOME_TEMPLATE)
 _NAME_SERVERS = "/etc/resolv.conf"  # often a link into /run
 
 
-def confine(folder: Path, model: Model, also_writable: Iterable[Path] = (), must_watch: bool = False) -> Path:
+def confine(
+    folder: Path,
+    model: Model,
+    also_writable: Iterable[Path] = (),
+    is_probe: bool = False,
+    must_watch: bool = False,
+) -> Path:
     """From now on, this process and its children reach only `folder` and what the model's owner allows.
 
     Gives the folder in which to make its units. Every process that runs models calls this once, before it
@@ -54,7 +60,7 @@ def confine(folder: Path, model: Model, also_writable: Iterable[Path] = (), must
         landlock.restrict({*writable, *_spellings(_COVERED)})
     if must_watch or is_watched(model):
         try:
-            watch(access, network, _spellings(access.shared_paths))
+            watch(access, network, _spellings(access.shared_paths), is_probe)
         except OSError as error:
             if not access.network:  # else its owner's word must do
                 advice = missed_server_advice(model.name, f"its sockets cannot be watched here ({error})")
@@ -95,6 +101,13 @@ def missed_server_advice(name: str, doing: str) -> str:
         'as `forward = ["HOST:PORT"]`, or a socket file in `shared_paths`. '
         'If it starts a server of its own, add `network = "own"` there. '
         'For this machine\'s network, add `network = "host"`'
+    )
+
+
+def meeting_advice(name: str, deed: str) -> str:
+    return (
+        f"its instances on one machine could notice each other, as {deed}. Add `host_seats = 1` "
+        f"{_in_policy(name)}. If that cannot change its results, any larger number will do"
     )
 
 

@@ -97,11 +97,11 @@ def _has_ipv6() -> bool:
     return addresses.exists() and bool(addresses.read_bytes())
 
 
-def watch(access: Access, own: OwnNetwork | None, shared_paths: Collection[str]) -> None:
-    """For `missed_server`. It starts a thread. Raises OSError."""
+def watch(access: Access, own: OwnNetwork | None, shared_paths: Collection[str], is_probe: bool) -> None:
+    """For `missed_server` and `meeting`. It starts a thread. Raises OSError."""
     global _calls
     servers, absent = (own.servers, own.absent) if own else ((), access.absent)
-    _calls = Calls(access.network, servers, machine()[1], shared_paths, absent)
+    _calls = Calls(access.network, servers, machine()[1], shared_paths, absent, is_probe)
 
 
 def excuse_calls_so_far() -> None:
@@ -113,3 +113,8 @@ def excuse_calls_so_far() -> None:
 def missed_server() -> tuple[int, str] | None:
     """From which step this process's instance has used sockets that its owner has not declared, and how."""
     return _calls.undeclared() if _calls else None
+
+
+def meeting() -> str | None:
+    """How this probe's instance could notice another instance."""
+    return _calls.meeting() if _calls else None

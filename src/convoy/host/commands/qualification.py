@@ -12,7 +12,7 @@ from convoy.errors import Refused
 from convoy.fmi.package.model import Access
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import Evidence, evidence
-from convoy.fmi.sandbox.confinement import missed_server_advice
+from convoy.fmi.sandbox.confinement import meeting_advice, missed_server_advice
 from convoy.text import listed
 
 _LONG_RUN_STEPS = 150_000
@@ -34,6 +34,8 @@ def explain(name: str, found: Evidence) -> Iterator[str]:
     if probe.missed_server:
         yield f"No host would offer it, as {missed_server_advice(name, probe.missed_server)}."
         yield "This command takes them as --forward, --absent, --shared-path and --network."
+    if probe.meeting:
+        yield f"Take care: {meeting_advice(name, probe.meeting)}."
     if probe.problem:
         yield f"It did not run to the end: {probe.problem}"
         return

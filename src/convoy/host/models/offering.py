@@ -4,7 +4,9 @@ from collections.abc import Callable, Sequence
 
 from msgspec import structs
 
+from convoy.errors import Refused
 from convoy.fmi.runner import purity
+from convoy.fmi.sandbox import confinement
 from convoy.host.models.unpacked import Prepared
 from convoy.host.owner.config import HostConfig, Rules, chosen, least
 from convoy.scenario.model.interface import PROBED_STEPS, Interface
@@ -32,7 +34,9 @@ def offer_of(
     current: bool,
     narrow: Callable[[Interface, Sequence[Terms]], Interface] = narrowed,
 ) -> Offered:
-    """Raises Refused if the rules' patterns are past a limit."""
+    """Raises Refused if the rules' patterns are past a limit, or they lack a line that the model needs."""
+    if prepared.meeting and not (rules.host_seats or rules.seats == 1):
+        raise Refused(confinement.meeting_advice(name, prepared.meeting))
     model = prepared.model
     is_vouched_for = chosen(config.exact_state, name) and prepared.restores
     interface = Interface(

@@ -66,7 +66,8 @@ class OnOffer:
     def model(self, name: str, sha256: str, customer: str | None = None) -> Model:
         """For a unit of a spec that `refusal` has just let through."""
         prepared = self._known(name, sha256)
-        model = structs.replace(prepared.model, host_libraries=prepared.from_host.libraries)
+        # It was prepared under its file's name, which is another for a build from the store or the vault.
+        model = structs.replace(prepared.model, name=name, host_libraries=prepared.from_host.libraries)
         offer = self._offers.get((name, sha256))
         if prepared.differing and offer and offer.interface.repeatable:  # so it runs as it was probed
             unread = set(prepared.differing)

@@ -45,6 +45,7 @@ class Prepared(Struct):
     fails_at_once: bool = False
     differing: tuple[str, ...] = ()  # it is `repeatable` if none of these outputs is published
     address_limit: int = resource.RLIM_INFINITY  # of its probe. No runner starts under `ulimit -v`
+    meeting: str | None = None  # how its instances could notice each other
 
 
 class Order(Struct):
