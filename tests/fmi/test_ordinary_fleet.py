@@ -28,7 +28,7 @@ def lab(tmp_path_factory):
         "pack", pack, new="V[2] = 400", setup="if (!has_stop) return ERROR", step="V[2] -= h * V[1] * V[3]"
     )
     inverter = [U, Y, var("pace", 3, "input")]
-    lab.model("inverter", inverter, 2, get="if (!V[1]) abort(); V[2] = 1000 / V[1]", step="usleep(2000)")
+    lab.model("inverter", inverter, 2, get="if (!V[1]) abort(); V[2] = 1000 / V[1]")
     lab.model("divides", [U, Y], get="if (!V[1]) return ERROR; V[2] = 1000 / V[1]")
     lab.model("unread", [U, Y], set="V[9] = 1", get="if (!V[9]) return ERROR; V[2] = 400 - V[1]")
     spoils = "V[2] += h * (1 - V[1] / 1000); if (++V[9] == 150) V[3] = NAN"
@@ -56,9 +56,8 @@ def submit(lab, night, units, *wires, **keywords):
 
 def test_a_loop_that_needs_care_is_rebuilt_the_same_way_and_stops_at_its_limit(lab, night):
     units = {"inverter": "inverter", "pack": "pack\nparameters = { y = 500 }"}
-    more = '[constants]\nk = 10\n[stops.empty]\nsignal = "pack.y"\nmin = 250' + night.gate.unit(
-        "inverter.pace"
-    )
+    more = '[constants]\nk = 10\n[stops.empty]\nsignal = "pack.y"\nmin = 250'
+    more += night.gate.unit("inverter.pace")
     batch = submit(lab, night, units, *LOOP, ("constants.k", "pack.k"), stop=12, more=more)
     run = night.until(batch, lambda run: night.gate.reached(run) or run.error)
     night.fleet.kill(*(run.units[unit].host for unit in units))
