@@ -64,7 +64,7 @@ and after 3 s in which it was paused, or heard neither a majority nor any host. 
 - A broker that is not in doubt has answered it.
 - Every broker has answered, and at most a minority of one log's members started without a witness.
 - Most hosts that have offered models, and are not revoked, gone by `leave` or short-lived, have been heard for 1.25 s and have shown no loss. With no such host, it waits 2.5 s.
-  No host counts while a broker of a [parted history](../docs/log.md#generations) is up. Nor does one that has lost its receipts, or got its last in another history, and one from 0.4.0 or earlier without any is not waited for.
+  No host counts while a broker of a [parted history](../docs/log.md) is up. Nor does one that has lost its receipts, or got its last in another history, and one from 0.4.0 or earlier without any is not waited for.
 - [An operator has vouched](../docs/operating.md#backup-and-restore).
 
 A client's receipt ends no doubt, as the client may have been idle since the backup.

@@ -61,7 +61,7 @@ nothing. With `--accept-loss`, each log goes on from the best copy that is left,
 - A run may lose its newest saved steps, so its `saved_step` can go down. They are computed again, to the same bits.
 - A run with no replica left fails.
 - The newest batches, deletions, enrolments and revocations may be undone.
-- A written-off broker [must never run again](../docs/guarantees.md#after-an-override): disable its service, and take it out of profiles.
+- A written-off broker [must never run again](../docs/guarantees.md): disable its service, and take it out of profiles.
 - Logs have fewer replicas until brokers are added; then they get their full number, and spread over the machines, by themselves.
 - If none of the directory's replicas is left, it goes on from the best copy on another broker, as every broker follows it.
 - The retention is suspended until you set it again. If any log was at risk, open invitations are void.
@@ -88,7 +88,7 @@ If two later brokers have both moved since, one must answer at its old address u
 2. With all brokers up or written off, run `convoy broker override --accept-loss` on a broker's machine, as its user. Runs go on from the best copy, to the same bits.
    If that would erase entries of the directory that a broker still holds, the command first names that broker, and must be repeated.
 3. Submit missing batches again, and repeat newer revocations, deletions, cancellations, invitations, changes of address and settings. The retention is suspended until you set it again,
-   and every open invitation is void. A supplier's runs wait until [all its hosts have dialled](../docs/supplier.md#closing-and-reopening). Take new backups, as older ones will be [set aside](../docs/log.md#generations).
+   and every open invitation is void. A supplier's runs wait until [all its hosts have dialled](../docs/supplier.md#closing-and-reopening). Take new backups, as older ones will be [set aside](../docs/log.md).
 
 **If whole machines are restored,** only hosts, clients and brokers that ran on can know. Until step 3, keep everyone who was revoked since the backup from reaching them.
 

@@ -11,7 +11,6 @@ from unittest.mock import Mock
 
 import pytest
 from support.fleets import convoy, running
-from support.losses import reopen_all
 from support.net import Recorder
 from support.waiting import until
 
@@ -19,7 +18,7 @@ from convoy.broker.links import ClientLinks, HostLinks
 from convoy.broker.service import Service
 from convoy.broker.storage.sqlite_store import Damaged
 from convoy.client.api import Client
-from convoy.errors import ConvoyError, Unavailable
+from convoy.errors import ConvoyError
 from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route
 from convoy.wire.messages import admin
@@ -138,43 +137,16 @@ def test_a_damaged_store_met_in_a_replay_closes_the_hosts_link_without_a_traceba
     link.close.assert_called_once_with("the broker's store is damaged")
 
 
-def test_written_off_brokers_that_reach_no_survivor_get_no_hosts_and_no_clients(night):
+def test_a_broker_that_was_given_up_and_comes_back_turns_all_callers_away(night):
     batch = night.client.submit(night.scenarios, scouts=False).batch
-    lost = ["broker-1", "broker-2"]
-    night.fleet.kill(*lost)
-    until(lambda: operate(night, "list").stdout.count("down") == 2)
-    operate(night, "override", *lost, "--accept-loss")
-    reopen_all(night.fleet.folder)
-    night.client.wait(batch)
-    hosts = [node.name for node in night.fleet.status() if node.role == "host"]
-    night.fleet.kill("broker-3", *hosts)
-    night.fleet.start(*lost, *hosts)  # each host now dials the brokers of its file again
-    for node in night.fleet.status(*hosts):
-        until(lambda node=node: all(f"has written {name} off" in open_log(node) for name in lost))
-    with Client(night.fleet.profile, timeout_s=2) as client, pytest.raises(Unavailable, match="has written"):
-        client.submit(night.scenarios)
-
-
-def test_written_off_brokers_that_come_back_do_not_form_a_second_cluster(night):
-    batch = night.client.submit(night.scenarios, scouts=False).batch
-    night.until(batch, lambda run: run.saved_step > 0)
-    lost = ["broker-1", "broker-2"]
-    night.fleet.kill(*lost)
-    until(lambda: operate(night, "list").stdout.count("down") == 2)
-    operate(night, "override", *lost, "--accept-loss")
-    reopen_all(night.fleet.folder)
-    night.fleet.start(*lost)
-    for name in lost:
-        until(lambda name=name: "was removed from the cluster" in open_log(night.fleet.status(name)[0]))
-        until(lambda name=name: get(night, name, "/health") == (503, "removed\n"))
-    for _ in range(12):  # a client starts with a broker at random
-        with Client(night.fleet.profile) as client:
-            assert {run.master for run in client.statuses([batch]).runs} <= {"broker-3", None}
+    night.fleet.kill("broker-1")
+    until(lambda: operate(night, "list").stdout.count("down") == 1)
+    assert "Nothing was changed" in operate(night, "give-up", "broker-1").stdout
+    operate(night, "give-up", "broker-1", "--accept-loss")
+    night.fleet.start("broker-1")
+    until(lambda: "was removed from the cluster" in open_log(night.fleet.status("broker-1")[0]))
+    until(lambda: get(night, "broker-1", "/health") == (503, "removed\n"))
     night.assert_matches_reference(night.client.wait(batch))
-    night.fleet.kill("broker-3", *lost)
-    night.fleet.start(*lost)  # they remember, with nobody to remind them
-    until(lambda: all(open_log(node).count('"listening"') == 3 for node in night.fleet.status(*lost)))
-    assert [get(night, name, "/health") for name in lost] == [(503, "removed\n")] * 2
 
 
 def test_so_does_one_that_is_met_in_a_clients_receipts():

@@ -510,14 +510,3 @@ def test_a_deletion_does_not_wait_for_another_programs_read_and_is_wiped_after_i
             disk.commit(Batch([Cut("run", 1)], {}, None))
         disk.commit(NOTHING)
         assert not any(b"secret rows" in file.read_bytes() for file in (tmp_path / "data").iterdir())
-
-
-def test_a_generation_ranks_above_one_that_only_the_credentials_folder_remembers(tmp_path):
-    async def accept(data):
-        with closing(DiskDriver("a", tmp_path / data, None, lambda *_: None, Deaf(), tmp_path)) as driver:
-            driver.logs.accept_losses()
-            with suppress(TimeoutError):
-                await asyncio.wait_for(driver.run(), 0.2)
-            return driver.logs.lineage.current.number
-
-    assert [asyncio.run(accept(data)) for data in ("data", "restored")] == [1, 2]

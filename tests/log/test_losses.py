@@ -26,32 +26,34 @@ def assert_halted(cluster, evidence, log=LOG):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_two_emptied_disks_and_a_lagging_third_halt_with_no_outsiders_word(seed):
-    cluster = founded(seed=seed)
+    cluster = founded(seed=seed, log=DIRECTORY)
     cluster.kill("c")
-    cluster.save(LOG)
+    cluster.save(DIRECTORY)
     cluster.restart("ab", disk=Image())
     cluster.start("c")
-    assert_halted(cluster, "a and b came back with empty or old data")
+    assert_halted(cluster, "a and b came back with empty or old data", DIRECTORY)
     cluster.restart("abc")
-    assert_halted(cluster, "a and b came back")
-    cluster.checker.resume()
-    cluster["c"].accept_losses()
-    cluster.save(LOG)
-    cluster.expect_everything(LOG, "abc")
+    for name in "abc":
+        cluster[name].vouch()
+    assert_halted(cluster, "a and b came back", DIRECTORY)
 
 
-def test_nothing_is_lost_if_a_newer_disk_turns_up_before_the_override():
-    cluster = founded()
+@pytest.mark.parametrize("witness", [False, True])
+@pytest.mark.parametrize("found", ["a", "ab"])
+def test_a_halt_ends_by_itself_and_nothing_is_lost_if_a_real_disk_turns_up(found, witness):
+    cluster = founded(log=DIRECTORY, witness=witness)
     cluster.kill("c")
-    index, newer = cluster.save(LOG), cluster.copy_disk("a")
+    index, real = cluster.save(DIRECTORY), {name: cluster.copy_disk(name) for name in found}
     cluster.restart("ab", disk=Image())
     cluster.start("c")
-    assert_halted(cluster, "a and b came back")
-    cluster.restart("a", disk=newer)
-    cluster.clock.run(2)
-    cluster["c"].accept_losses()
-    assert cluster.save(LOG) > index
-    cluster.expect_everything(LOG, "abc")
+    for name in "abc":
+        cluster[name].was_saved(DIRECTORY, (cluster.checker.truth[DIRECTORY].epoch, index))
+    assert_halted(cluster, "a and b came back", DIRECTORY)
+    for name in found:
+        cluster.restart(name, disk=real[name])
+    assert cluster.save(DIRECTORY) > index
+    cluster.expect_everything(DIRECTORY, "abc")
+    assert not any(cluster[name].losses for name in "abc")
 
 
 @pytest.mark.parametrize("members", ["a", "abc"])
@@ -99,11 +101,13 @@ def test_a_receipt_shows_a_loss_even_after_the_log_has_grown_past_it():
     cluster.save(LOG)
     receipt = cluster[cluster.master(LOG)].saved_position(LOG)
     cluster.checker.suspend()
+    cluster.kill("abc")
+    cluster.clock.run(1)  # or an envelope that is still on its way would show the restore
     for name in "abc":
         cluster.restart(name, disk=backups[name])
     for _ in range(5):
         cluster.save(LOG)
-    cluster["b"].was_saved(LOG, receipt, 0)
+    cluster["b"].was_saved(LOG, receipt)
     assert_halted(cluster, f"record {receipt[1]} of run run was saved")
 
 
@@ -124,7 +128,7 @@ def test_records_that_nobody_reads_are_repaired_before_the_last_copy_goes():
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_a_log_that_moved_and_then_lost_every_copy_begins_again_after_one_override(seed):
+def test_a_log_that_moved_and_then_lost_every_copy_does_not_begin_again_with_its_founders(seed):
     cluster = founded(names="abcde", seed=seed)
     cluster["a"].change_members(LOG, "ade")
     cluster.expect_everything(LOG, "ade")
@@ -132,12 +136,8 @@ def test_a_log_that_moved_and_then_lost_every_copy_begins_again_after_one_overri
     cluster.checker.suspend()
     cluster.restart("ade", disk=Image())
     cluster.create(LOG, "abc")
-    assert_halted(cluster, "was saved")
-    cluster["b"].accept_losses()
-    cluster.clock.run(15)
-    assert not any(cluster[name].losses for name in "abcde")
-    cluster.create(LOG, "abc")
-    cluster.save(LOG)
+    cluster.clock.run(10)
+    assert cluster.leaders(LOG) == [] and any("was saved" in str(cluster[name].losses) for name in "abc")
 
 
 def test_a_founder_that_dies_before_it_has_noted_its_merge_does_not_count_as_emptied():
@@ -153,15 +153,3 @@ def test_a_founder_that_dies_before_it_has_noted_its_merge_does_not_count_as_emp
     cluster.restart("a")
     cluster.clock.run(5)
     assert not any(cluster[name].losses for name in "abc")
-
-
-def test_an_acceptance_excuses_no_disk_that_is_emptied_again_before_the_merge_has_ended():
-    cluster = founded()
-    cluster.restart("ab", disk=Image())
-    assert_halted(cluster, "a and b came back")
-    cluster.kill("c")
-    cluster["a"].accept_losses()
-    cluster.clock.run(3)
-    cluster.restart("b", disk=Image())
-    cluster.start("c")
-    assert_halted(cluster, "a and b came back")

@@ -7,7 +7,7 @@ from sim.disk import Image
 from convoy.errors import Refused, Unavailable
 from convoy.log.election import CHORES_A_TICK
 from convoy.log.messages import Ack, Retire, payload_bytes
-from convoy.log.model import DIRECTORY, MAX_RECORD_BYTES
+from convoy.log.model import DIRECTORY, ERA_EPOCHS, MAX_RECORD_BYTES
 from convoy.log.replication import APPEND_BYTES, PEER_WINDOW_BYTES
 from convoy.wire.formats.records import Kind
 
@@ -205,36 +205,47 @@ def test_a_change_to_dead_members_does_not_begin():
     assert cluster["a"].members(LOG) == tuple("abc")
 
 
-def test_an_override_ends_a_stall_and_says_what_is_at_risk():
+@pytest.mark.parametrize("disk", ["current", "empty"])
+def test_vouching_ends_the_wait_for_a_dead_member_unless_the_disk_is_known_to_be_old(disk):
     cluster = founded()
-    assert cluster["b"].at_risk("a") == []
-    with pytest.raises(Refused, match="a is alive"):
-        cluster["b"].override("a")
     cluster.kill("a")
-    cluster.restart("b")
+    cluster.restart("b", disk=Image() if disk == "empty" else None)
     cluster.clock.run(10)
-    assert cluster["b"].at_risk("a") == [LOG]
-    cluster["c"].override("a")
-    cluster.save(LOG)
-    cluster.expect_everything(LOG, "bc")
+    assert cluster.leaders(LOG) == []
+    for name in "bc":
+        cluster[name].vouch()
+    cluster.clock.run(10)
+    assert bool(cluster.leaders(LOG)) == (disk == "current")
     cluster.start("a")
-    cluster.clock.run(5)
-    assert cluster["b"].written_off() == {"a"}
-    assert cluster["b"].alive() == {"b", "c"}
-
-
-def test_an_override_lets_the_last_survivor_go_on_above_any_epoch_of_the_lost():
-    cluster = founded(least_copies=1)
-    cluster.kill("ab")
-    cluster.clock.run(5)
-    assert cluster["c"].at_risk("ab") == [LOG]
-    cluster["c"].override("ab")
     cluster.save(LOG)
-    assert cluster.users["c"].epochs[LOG] > 1_000_000
-    cluster.expect_everything(LOG, "c")
+    cluster.expect_everything(LOG, "abc")
 
 
-def test_an_override_does_not_revive_the_founders_of_a_log_that_has_moved():
+def test_a_rebuilt_log_has_only_what_its_keeper_knew_to_be_saved_and_outranks_any_epoch_of_the_lost():
+    cluster = founded(least_copies=1)
+    master = cluster.master(LOG)
+    saved = cluster[master].read_from(LOG, 1, 1 << 20)
+    cluster.kill(set("abc") - {master})
+    cluster.append(master, LOG)
+    cluster.clock.run(5)
+    for _ in range(2):
+        cluster[master].rebuild(LOG, 1)
+        cluster.clock.run(1)
+        assert cluster[master].read_from(LOG, 1, 1 << 20) == saved
+    assert cluster.users[master].epochs[LOG] == ERA_EPOCHS
+    cluster.save(LOG)
+
+
+def test_the_directory_is_never_rebuilt():
+    cluster = founded(log=DIRECTORY)
+    cluster.kill("ab")
+    cluster["c"].rebuild(DIRECTORY, 1)
+    cluster["c"].vouch()
+    cluster.clock.run(10)
+    assert cluster.leaders(DIRECTORY) == []
+
+
+def test_vouching_does_not_revive_the_founders_of_a_log_that_has_moved():
     cluster = founded("abc", names="abcde")
     for broker in cluster.brokers.values():
         broker.lets_out = lambda peer, message: not isinstance(message, Retire)
@@ -245,7 +256,8 @@ def test_an_override_does_not_revive_the_founders_of_a_log_that_has_moved():
     cluster.clock.run(2)
     cluster.kill("a")
     cluster.clock.run(2)
-    cluster["b"].override("a")
+    for name in "bcde":
+        cluster[name].vouch()
     cluster.clock.run(10)
     assert cluster.leaders(LOG) in (["d"], ["e"])
     cluster.expect_everything(LOG, "de")

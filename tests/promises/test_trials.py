@@ -12,71 +12,67 @@ from support.brokers import Cluster, until
 from support.supplier import free_ports
 
 from convoy.client.api import Client
-from convoy.wire.trust.identity import Credentials
+from convoy.errors import Unavailable
+from convoy.wire.messages import admin
 
 pytestmark = pytest.mark.heavy
-CONSENT = "--accept-loss", "--without-hosts"
+
+
+BROKERS = ["broker-1", "broker-2", "broker-3"]
+COPY = "so this may be a copy"
 
 
 @contextlib.contextmanager
-def trial(cluster):
-    """Starts broker-1's backup. Gives a way to run `convoy broker` on it, with the usual credentials."""
-    lab, node = cluster.lab, cluster.data("broker-1").parent
-    cluster.back_up("broker-1")
-    founders = tomllib.loads((node / "broker.toml").read_text())["brokers"]
-    for founder, port in zip(founders.values(), free_ports(len(founders)), strict=True):
-        founder["address"] = f"{founder['address'].rpartition(':')[0]}:{port}"
-    address = founders["broker-1"]["address"]
-    config = {"name": "broker-1", "listen": address, "data": "../backups/broker-1", "brokers": founders}
-    for part in "credentials", "authority":
-        config[part] = str(shutil.copytree(node / part, lab.folder / "trial" / part))
-    settings = {"credentials": str(lab.dir / "operator-credentials"), "brokers": {"broker-1": address}}
-    profile = lab.write("trial/operator.toml", tomli_w.dumps(settings))
-    file = lab.write("trial/broker.toml", tomli_w.dumps(config))
-    with (
-        open(lab.folder / "trial/log.txt", "w") as log,
-        subprocess.Popen([sys.executable, "-m", "convoy", "broker", "--config", file], stderr=log) as process,
-    ):
-        try:
-            yield lambda *words: lab.convoy("broker", *words, "--profile", profile)
-        finally:
-            process.kill()
+def started_elsewhere(cluster, names, parts=("data", "credentials", "authority"), keeps_ports=False):
+    """Starts copies of those parts of the brokers' folders. Gives their addresses."""
+    lab, nodes = cluster.lab, cluster.lab.dir / "nodes"
+    founders = tomllib.loads((nodes / "broker-1/broker.toml").read_text())["brokers"]
+    for name, port in () if keeps_ports else zip(names, free_ports(len(names)), strict=True):
+        founders[name]["address"] = f"{founders[name]['address'].rpartition(':')[0]}:{port}"
+    cluster.fleet.kill(*names)
+    with contextlib.ExitStack() as running:
+        for name in names:
+            config = {"name": name, "listen": founders[name]["address"], "data": "data", "brokers": founders}
+            for part in parts:
+                config[part] = str(shutil.copytree(nodes / name / part, lab.folder / "trial" / name / part))
+            file = lab.write(f"trial/{name}/broker.toml", tomli_w.dumps(config))
+            log = running.enter_context(open(file.with_name("log.txt"), "w"))
+            command = [sys.executable, "-m", "convoy", "broker", "--config", file]
+            running.callback(running.enter_context(subprocess.Popen(command, stderr=log)).kill)
+        assert until(lambda: all(COPY in trial_log(cluster, name) for name in names), 60)
+        yield {name: founders[name]["address"] for name in names}
 
 
-def assert_whole(cluster):
-    assert until(lambda: set(cluster.broker_states().values()) == {"up"}, 60)
-    assert cluster.rows(cluster.finish()[1][0]) == 11
-    assert not [*cluster.lab.dir.glob("nodes/*/data/undone*"), *cluster.lab.dir.glob("nodes/*/*/written-off")]
+def trial_log(cluster, name):
+    return (cluster.lab.folder / "trial" / name / "log.txt").read_text()
 
 
-def test_a_trial_that_dials_a_real_broker_is_turned_away(lab):  # bug 2580
+@pytest.mark.parametrize(
+    "parts", [("data", "credentials", "authority"), ("credentials",)], ids=["backups", "keys"]
+)
+def test_a_trial_does_nothing_even_while_the_real_founders_are_down(lab, parts):  # bugs 2580, 2581, 2780
     cluster = Cluster(lab)
-    added = cluster.fleet.add_broker()
-    cluster.finish()
-    with trial(cluster) as operate:
-        log = lab.folder / "trial/log.txt"
-        assert until(lambda: "a copy" in log.read_text() or f"connected to {added}" in log.read_text(), 60)
-        assert f"connected to {added}" not in log.read_text()
-        words = "override", "broker-2", "broker-3", added, *CONSENT
-        assert until(lambda: not operate(*words).returncode, 60)
-        assert_whole(cluster)
+    added = cluster.fleet.add_broker()  # the trial's directory has its real address
+    _, (run,) = cluster.finish()
+    with started_elsewhere(cluster, BROKERS, parts) as addresses:
+        settings = {"credentials": str(lab.dir / "operator-credentials"), "brokers": addresses}
+        profile = lab.write("trial/operator.toml", tomli_w.dumps(settings))
+        with Client(profile, 3) as client, pytest.raises(Unavailable, match="convoy broker recover"):
+            client.request(admin.Vouch())
+        assert all(len(trial_log(cluster, name).split("connected")) == 1 for name in BROKERS)
+        cluster.start(*BROKERS)
+        assert until(lambda: cluster.broker_states() == dict.fromkeys([*BROKERS, added], "up"), 60)
+        assert cluster.rows(run) == cluster.rows(cluster.finish()[1][0]) == 11
 
 
-def test_an_operator_brings_no_halt_and_no_write_off_back_from_a_trial(lab):  # bug 2581
-    def written_off():
-        return Credentials.load(lab.dir / "operator-credentials").write_offs.names
-
+def test_a_broker_that_has_moved_joins_once_it_is_dialled_and_its_old_self_stays_out(lab):
     cluster = Cluster(lab)
     cluster.finish()
-    with trial(cluster) as operate:
-        assert until(lambda: not operate("override", "broker-2", "broker-3", *CONSENT).returncode, 60)
-        assert until(lambda: operate("list") and written_off() == {"broker-2", "broker-3"}, 60)
-    settings = tomllib.loads(cluster.fleet.operator_profile.read_text())
-    settings["brokers"] = {"broker-2": settings["brokers"]["broker-2"]}
-    with Client(lab.write("fleet/one.toml", tomli_w.dumps(settings)), 1) as client:
-        assert until(lambda: "has signed that notice" in cluster.log("broker-2") or client.batches(), 60)
-    assert_whole(cluster)
-    assert not written_off()
-    cluster.fleet.kill(*(names := list(cluster.brokers())))  # after which they would believe its receipt
-    cluster.start(*names)
-    assert_whole(cluster)
+    with started_elsewhere(cluster, ["broker-3"], keeps_ports=True):
+        assert until(lambda: cluster.broker_states()["broker-3"] == "up", 60)
+        old = tomllib.loads((file := lab.dir / "nodes/broker-3/broker.toml").read_text())
+        old["listen"] = f"{old['listen'].rpartition(':')[0]}:{free_ports(1)[0]}"
+        file.write_text(tomli_w.dumps(old))
+        cluster.fleet.start("broker-3")
+        assert until(lambda: "so the caller is a copy" in cluster.log("broker-3"), 60)
+        assert cluster.rows(cluster.finish()[1][0]) == 11

@@ -77,15 +77,13 @@ def inspect(fleet, clients):
         time.sleep(1)
 
 
-def look_into_archives(fleet, record, listed, known, was_overridden):
+def look_into_archives(fleet, record, listed, known):
     """Gives them 40 s to hold just the runs that are listed."""
     deadline = now() + 40
     while True:
         damaged, sound = map(fleet.archived, ARCHIVES)
         if (listed <= set(sound) and {*damaged, *sound} & known <= listed) or now() > deadline:
             return record.add("archives", t0=now(), damaged=damaged, sound=sound)
-        if was_overridden:  # nothing else here may call for a claim
-            fleet.claim_archives_if_asked()
         time.sleep(1)
 
 
@@ -134,7 +132,7 @@ def make_record(plan, seed, seconds, folder):
                 clients.status(None, "closer", [run[0] for run in listed[at : at + 50]], full=True)
             if plan.archives:
                 ids = {run[0] for run in listed}
-                look_into_archives(fleet, record, ids, clients.runs.keys(), nemesis.has_overridden)
+                look_into_archives(fleet, record, ids, clients.runs.keys())
                 nemesis.forget_caches()
                 inspect(fleet, clients)
             for index, run in enumerate(listed):

@@ -14,7 +14,6 @@ import shutil
 import signal
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from msgspec import structs
@@ -63,7 +62,6 @@ def flip(paths, rng, count):
 
 class Nemesis:
     def __init__(self, fleet, clients, record, plan, seed):
-        self.has_overridden = False
         self.fleet, self.clients, self.record, self.plan, self.seed = fleet, clients, record, plan, seed
         self.members, self.minority = clients.members, plan.replicas // 2
         self.hosts = {}
@@ -296,93 +294,52 @@ class Nemesis:
             )
 
     def two_disks(self, rng):
-        """Beyond the fault model: two of three come back empty or old, but the third has all. The
-        operator accepts the halt."""
+        """Two of three start with empty data, as when no volume was mounted, and later get theirs back."""
         with self.claim(list(self.members), 10):
-            first, second, whole = rng.sample(self.members, 3)
+            *two, whole = rng.sample(self.members, 3)
             if self.refilling or any(self.fleet.health(name) != "up" for name in self.members):
                 raise Busy
+            aside = {name: self.fleet.folder / f"aside-{name}" for name in two}
 
             def begin():
-                self.fleet.do("kill", first)
-                time.sleep(3)  # the third now takes part in every save
-                self.fleet.do("kill", second, *["--lose-memory"] * rng.randrange(2))
+                self.fleet.do("kill", *two, *["--lose-memory"] * rng.randrange(2))
+                for name in two:
+                    self.fleet.data(name).rename(aside[name])
+                self.fleet.do("start", *two)
 
             def lift():
-                for name in first, second:
-                    data, backup = self.fleet.data(name), self.fleet.folder / f"backup-{name}"
-                    data.rename(newer := backup.with_name("backup-newer"))
-                    if backup.exists() and rng.random() < 0.7:
-                        backup.rename(data)
-                    shutil.rmtree(backup, ignore_errors=True)
-                    newer.rename(backup)
-                self.fleet.do("start", first, second)
-                time.sleep(1)
-                deadline = now() + 40
-                while (
-                    now() < deadline
-                    and (states := [self.fleet.health(name) for name in self.members]) != ["up"] * 3
-                ):
-                    if "data lost" in states:
-                        time.sleep(rng.uniform(0, 3))
-                        if not self.override().returncode:
-                            self.fleet.reopen()
-                    time.sleep(1)
+                self.fleet.do("kill", *two)
+                for name in two:
+                    shutil.rmtree(self.fleet.data(name), ignore_errors=True)
+                    aside[name].rename(self.fleet.data(name))
+                self.fleet.do("start", *two)
 
-            self.fault("two disks empty or old", "partial", list(self.members), begin, 0, lift, whole=whole)
+            self.fault("two disks mislaid", "partial", list(self.members), begin, 8, lift, whole=whole)
 
-    def override(self, *words):
-        """As the manual says: `--without-hosts` only after that refusal. The lost brokers must be dead."""
-        began, done = now(), self.fleet.admin("override", *words, "--accept-loss")
-        text = " ".join((done.stdout + done.stderr).split())
-        self.has_overridden = True  # even one that gave no answer may have held
-        lacks_hosts = bool(done.returncode) and "add --without-hosts" in text
-        self.record.add(
-            "override", t0=began, t1=now(), status=done.returncode, text=text[-600:], lacks_hosts=lacks_hosts
-        )
-        if lacks_hosts and "--without-hosts" not in words:
-            return self.override(*words, "--without-hosts")
-        return done
-
-    def write_off_without_hosts(self, rng):
-        def override(*lost):
-            done = []
-            self.out("all hosts kill", "kill", hosts, 1, lambda: done.append(self.override(*lost)))
-            return done[0]
-
-        with self.claim(hosts := self.fleet.named("host"), 10):
-            self.write_off(rng, override)
-
-    def write_off(self, rng, override=None):
-        """Beyond the fault model: two of three are gone for good, but the third has all. They are written
-        off, and two are added."""
+    def give_up(self, rng):
+        """One of three is gone for good, and another reboots. The operator vouches, and replaces one."""
         if self.changes:
             raise Busy
         with self.claim([*self.members, "membership"], 10):
-            first, second, whole = rng.sample(self.members, 3)
+            lost, rebooted = rng.sample(self.members, 2)
             if any(self.fleet.health(name) != "up" for name in self.members):
                 raise Busy
             self.changes, began = 2, now()
-            self.fleet.do("kill", first)
-            time.sleep(3)
-            self.fleet.do("kill", second)
-            self.members[:] = [whole]
-            time.sleep(rng.uniform(2, 5))
-            done = (override or self.override)(first, second)
-            with ThreadPoolExecutor() as pool:  # so that brokers still join just after the override
-                reopened = None if done.returncode else pool.submit(self.fleet.reopen)
-                for _ in range(2):
-                    time.sleep(rng.uniform(0, 4))
-                    known = set(self.fleet.nodes)
-                    self.fleet.convoy("fleet", "add-broker", "--dir", self.fleet.dir, timeout=25)
-                    self.members.extend(sorted(set(self.fleet.refresh()) - known))
-            if reopened:
-                reopened.result()
+            self.fleet.do("kill", lost, rebooted, "--lose-memory")
+            self.fleet.do("start", rebooted)
+            self.members.remove(lost)
+            for words in ["vouch"], ["give-up", lost, "--accept-loss"]:
+                time.sleep(rng.uniform(4, 6))
+                if (done := self.fleet.admin(*words)).returncode:
+                    raise RuntimeError(f"convoy broker {words[0]}: {done.stderr.strip()[-400:]}")
+            known = set(self.fleet.nodes)
+            self.fleet.convoy("fleet", "add-broker", "--dir", self.fleet.dir, timeout=25)
+            self.members.extend(sorted(set(self.fleet.refresh()) - known))
             self.record.add(
                 "fault",
-                kind="two brokers written off",
+                kind="a broker given up",
                 effect="membership",
-                nodes=[first, second],
+                nodes=[lost, rebooted],
                 began=began,
                 held=began,
                 lifted=now(),
@@ -1037,8 +994,7 @@ class Nemesis:
             "odd": {"licence": 2, "judge": 3},
             "full": {"broker_full": 1},
             "two disks": {"two_disks": 1},
-            "write-off without hosts": {"write_off_without_hosts": 1},
-            "write-off": {"write_off": 1, "broker_out": 1},
+            "give-up": {"give_up": 1, "broker_out": 1},
             "outages": {
                 name: weight
                 for name, weight in BROKER_FAULTS.items()

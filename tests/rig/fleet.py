@@ -4,7 +4,6 @@ import contextlib
 import hashlib
 import http.client
 import io
-import itertools
 import json
 import os
 import re
@@ -12,10 +11,8 @@ import shutil
 import ssl
 import subprocess
 import sys
-import time
 import tomllib
 import zipfile
-from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
@@ -157,21 +154,6 @@ class Fleet:
         said = self.admin("list")
         if "claim-archive" in said.stdout + said.stderr:
             self.admin("claim-archive")
-
-    def reopen(self):
-        """As each supplier must after an accepted loss, on whichever of its hosts is up."""
-        hosts, deadline_s = [self.nodes[name] for name in self.named("host")], time.monotonic() + 300
-
-        def insist(company):
-            for host in itertools.cycle(each for each in hosts if each["company"] == company):
-                said = self.convoy("host", "reopen", "--all", "--config", host["config"], timeout=30)
-                if not said.returncode:
-                    return
-                if time.monotonic() > deadline_s:
-                    raise RuntimeError(f"convoy host reopen: {said.stderr.strip()[-400:]}")
-
-        with ThreadPoolExecutor(len(hosts)) as pool:  # together, as the judge excuses all this time
-            list(pool.map(insist, {host["company"] for host in hosts}))
 
     def refresh(self):
         self.nodes = {node["name"]: node for node in json.loads(self.do("status", "--json"))["nodes"]}

@@ -1,4 +1,4 @@
-"""The judge's rules for archives, pauses, a second company's runs, samples, audits, overrides and keys."""
+"""The judge's rules for archives, pauses, a second company's runs, samples, audits and keys."""
 
 import hashlib
 import math
@@ -115,21 +115,6 @@ def audits(judge):
         judge.broke("the record shows something", judge.zero, "no run finished after an audit")
 
 
-def overrides(judge):
-    """One is refused for want of hosts only if some are in trouble, and `--without-hosts` then serves."""
-    events = judge.ops["override"]
-    troubles = [f for f in judge.faults if any(not name.startswith("broker-") for name in f["nodes"])]
-    for event, following in zip(events, [*events[1:], None], strict=False):
-        if event.get("lacks_hosts"):
-            judge.counts["overrides refused for want of hosts"] += 1
-            is_due = any(f["began"] < event["t1"] and event["t0"] < f["ended"] + SETTLE_S for f in troubles)
-            if not is_due or not following or following["status"]:
-                judge.broke("overrides follow the manual", event["t0"], f"{event['text']}; then {following}")
-    is_met = judge.counts["overrides refused for want of hosts"]
-    if "write-off without hosts" in judge.plan["lanes"] and not is_met:
-        judge.broke("overrides follow the manual", judge.zero, "none was refused, though no host was up")
-
-
 def keys(judge):
     for event, last in zip(judge.ops["keys"], judge.ops["rotation"][-1:], strict=False):
         if set(event["intermediates"].values()) != {last["number"]}:
@@ -140,4 +125,4 @@ def _copies(judge):
     return [copy for event in judge.ops["audit"] for copy in event["copies"]]
 
 
-RULES = archives, pauses, competitor, samples, audits, overrides, keys
+RULES = archives, pauses, competitor, samples, audits, keys

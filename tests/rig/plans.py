@@ -179,11 +179,10 @@ PLANS = {
             settings={"link_mbit_s": 1},
             extras=MEANING,
         ),
-        Plan("write-off-no-hosts", {"open": (12, 3000)}, ("write-off without hosts",), hosts=2, open_runs=10),
         Plan(
-            "write-off",
+            "give-up",
             {"open": (12, 3000), "night": (3, 1500)},
-            ("write-off", "hosts"),
+            ("give-up", "hosts"),
             hosts=2,
             open_runs=20,
             gap_s=6,
@@ -392,7 +391,7 @@ PLANS = {
                 ("archive-power", 3, ("archives", "power", "disks")),
                 ("archive-members", 4, ("archives", "members+rotate", "disks")),
                 ("archive-restores", 3, ("archives+rotate", "two disks")),
-                ("archive-write-off", 3, ("archives+rotate", "write-off")),
+                ("archive-give-up", 3, ("archives+rotate", "give-up")),
             ]
         ),
         Plan(

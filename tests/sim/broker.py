@@ -58,11 +58,6 @@ class SimBroker:
         self.network.send(self.name, target, msgpack.encode(envelope))
 
     def _tick(self):
-        if self.logs.is_undone:
-            self.kill()
-            self.disk.set_aside()
-            self.boot()
-            return
         self.logs.set_full(self.disk.nearly_full)
         self.logs.tick(self.network.clock.now_s)
         self.process.after(TICK_S, self._tick)
@@ -88,13 +83,14 @@ class SimBroker:
             self.process.after(1.0, self._write, batch)
         else:
             self.disk.write(batch)
-            self._disk_step(self._sync)
+            self._disk_step(self._sync, batch)
 
-    def _sync(self):
+    def _sync(self, batch):
         self.disk.sync()
-        self.process.after(self.disk.sync_s / 10, self._written)
+        self.process.after(self.disk.sync_s / 10, self._written, batch)
 
-    def _written(self):
-        self.disk.witness()
+    def _written(self, batch):
+        if not batch.is_provisional:
+            self.disk.witness()
         self.writing = False
         self.logs.written()

@@ -48,9 +48,9 @@ class FakeDisk:
         self.sync_s = 0.004
         self.full = False
         self.nearly_full = False  # it still takes writes
+        self.has_run = False  # as in broker.toml
         self.syncs = 0
         self.ever_synced: set[tuple[str, int, int]] = set()  # log, epoch, index
-        self.undone: list[Image] = []  # the stores that were set aside
         self._has_witness = witness
         self._witness = None
         self.swap(Image())
@@ -59,10 +59,6 @@ class FakeDisk:
         """Puts in another disk. The witness, which is in the machine's memory, stays."""
         self.cache, self.platter, self._unsynced = image.copy(), image.copy(), []
 
-    def set_aside(self):
-        self.undone.append(self.cache)
-        self.swap(Image())
-
     def swap_with_memory(self, image: Image):
         """As when a virtual machine is restored whole: its witness vouches for the old disk."""
         self.swap(image)
@@ -70,7 +66,7 @@ class FakeDisk:
 
     def open(self) -> Stored:
         current = self._witness in self.cache.stamps
-        outdated = self._witness is not None and not current
+        outdated = (self._witness is not None and not current) or self.has_run > self.cache.commits
         if current:
             self.witness()
         return Stored(dict(self.cache.heads), self.cache.ledger, current, outdated, self.cache.commits)

@@ -89,7 +89,12 @@ class Faults:
             disk.damage(log, self.random.choice([max(indexes), self.random.choice(indexes)]))
 
     def lose_for_good(self, name):
-        if self.lost is None and self.clock.now_s > FAULTY_S / 2 and self.may_wound(name):
+        """Not before every broker has had its first merge, as it lacks data until then."""
+        have_merged = all(
+            set(self.names) <= each.logs._state.ledger.veterans.keys() | {each.name}
+            for each in self.brokers.values()
+        )
+        if self.lost is None and self.clock.now_s > FAULTY_S / 2 and have_merged and self.may_wound(name):
             self.lost = name
             self.cluster.kill(name)
 

@@ -17,7 +17,6 @@ from convoy.log.messages import Trust
 from convoy.log.outbox import Outbox
 from convoy.log.replica import Replica
 from convoy.log.replication import Replication
-from convoy.log.state import LogState
 from convoy.master.copies.feeder import Feeder
 from convoy.master.exact.proof import Proof
 from convoy.master.exact.run import ExactRun
@@ -138,11 +137,11 @@ def a_change_begins_whoever_has_recovered(patch):
     patch.setattr(Merge, "unready", lambda merge, names: set())
 
 
-def a_rescue_hears_only_the_candidates_members(patch):
-    def members(state, replica):
-        return {state.name, *state.survivors(replica.head.involved)}
+def the_worst_copy_is_kept(patch):
+    def worst(copies):
+        return min(sorted(copies.items()), key=lambda each: (not each[1].sets, each[1].saved))
 
-    patch.setattr(LogState, "rescuers", members)
+    patch.setattr("convoy.broker.upkeep.lost_logs._keeper", worst)
 
 
 def a_merge_waits_for_every_set_that_there_ever_was(patch):
@@ -150,25 +149,11 @@ def a_merge_waits_for_every_set_that_there_ever_was(patch):
 
 
 def lost_runs_are_not_ended(patch):
-    patch.setattr(Logs, "revive", lambda logs, log: None)
-
-
-def a_retention_outlives_an_override(patch):
-    patch.setattr(
-        "convoy.broker.directory.state.Directory.retention_in_force", lambda self, _: self.retention_days
-    )
+    patch.setattr(Logs, "rebuild", lambda logs, log, number: None)
 
 
 def the_date_alone_decides_the_retention(patch):
     patch.setattr("convoy.broker.directory.running_time.RunningTime.held_s", lambda *_: float("inf"))
-
-
-def generations_are_never_closed(patch):
-    patch.setattr("convoy.log.generations._has_missed", lambda store, other: False)
-
-
-def a_store_that_was_set_aside_is_never_read(patch):
-    patch.setattr("support.front.Machine.undone_stores", lambda machine: [])
 
 
 def a_run_starts_once_it_is_admitted(patch):

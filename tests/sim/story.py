@@ -98,9 +98,19 @@ class Story(Faults):
                     broker.logs.change_members(log, self.wishes[log])
             self.scrub(broker)
             self.discharge(broker)
-            if self.lost and self.lost not in broker.logs.alive() and not self.faulty:
-                broker.logs.override([self.lost])
+            if self.lost and not self.faulty:
+                self.do_without_the_lost(broker)
         self.clock.after(0.5, self.tend)
+
+    def do_without_the_lost(self, broker):
+        """The operator removes it, and vouches for the disks that were only rebooted."""
+        broker.logs.set_peers([name for name in self.names if name != self.lost], [self.lost])
+        if broker.name not in self.wounded and (broker.logs.is_unvouched or not broker.logs.caught_up()):
+            broker.logs.vouch()
+            broker.logs.note_vouched()
+        for log in self.logs():
+            if self.lost in self.wishes[log] and len(self.names) > self.replicas:
+                self.wishes[log] = self.pick_members()
 
     # Faults
 

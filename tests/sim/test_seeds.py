@@ -15,7 +15,7 @@ def test_seeds(first):
     assert [line for seed in range(first, first + 20) if (line := failure(Story, seed))] == []
 
 
-def test_an_override_lets_a_broker_that_was_only_joining_stand():
+def test_a_log_goes_on_though_a_broker_is_lost_while_another_joins():
     assert not failure(Story, 5043576)
 
 

@@ -2,12 +2,11 @@
 
 from functools import partial
 from pathlib import Path
-from types import MappingProxyType
 
 from msgspec import msgpack
 
 from convoy.broker.directory.catalogue import Catalogue
-from convoy.broker.directory.entries import AnyEntry, GenerationBegun, Revoked
+from convoy.broker.directory.entries import AnyEntry, Revoked
 from convoy.broker.directory.state import Directory
 from convoy.host.owner.config import HostConfig, Policy
 from convoy.host.owner.statement import OwnStatement
@@ -22,9 +21,7 @@ class PolicyHost:
 
     other_models = ()
     is_prepared = True
-    refused = MappingProxyType({})
     has_looked = True
-    on_hold = frozenset()
 
     def __init__(self, name, send, customers, build="1"):
         self.name, self._send = name, send
@@ -68,7 +65,7 @@ class PolicyHost:
     def serves(self):
         """The customers to whom it offers the build in its folder."""
         terms = *self.config.rules_of("toy").terms, *self.config.elsewhere.get(self.label, ())
-        return "" if "toy" in self.overruled or self.label in self.on_hold else admitted(terms)
+        return "" if "toy" in self.overruled else admitted(terms)
 
     def held(self):
         return {"toy", *self.other_models}
@@ -115,15 +112,6 @@ class Supplier:
         self.catalogue = Catalogue(self.directory)
         self.open = partial(recorded, self.directory)
         self.save(*log)
-
-    def accept_loss(self, backup, number=1):
-        """The broker's whole machine goes back, so that it keeps nothing newer."""
-        self.restore(backup)
-        self.catalogue.statements.note_generation(generation := (number, b"nonce"))
-        self.settle(saves=False)  # no entry of a generation comes before its first
-        assert not any(host.serves() for host in self.hosts.values() if host not in self.down)
-        self.save(GenerationBegun(generation, awaits_reopen=True))
-        self.settle()
 
     def save(self, *entries):
         for entry in entries:

@@ -109,8 +109,6 @@ class Machine(SimBroker):
                 self.linked.add(name)
                 self.broker.peer_connected(name)
             elif not welcome:
-                if other is not self and other.process.running and self.name in other.broker.addresses.all():
-                    self.broker.meet(name, other.broker.origin())  # it dials, and is refused
                 self._unlink(name)
         self.broker.tick(self.cluster.now_s, self.cluster.unix_s + self.skew_s)
         self.process.after(TICK_S, self._tick_broker)
@@ -147,9 +145,6 @@ class Machine(SimBroker):
 
     def is_genuine(self, receipt):
         return receipt.signature == b"genuine"
-
-    def undone_stores(self):
-        return self.disk.undone
 
     def disk_state(self):
         full = self.disk.full or self.disk.nearly_full
@@ -281,14 +276,14 @@ class Cluster:
     def begin(self, request, at, who=CUSTOMER):
         """As a session does, it gets a ticket for a change that has none. OPERATOR can read the code."""
         broker, reply = self[at].broker, Future()
-        if who == OPERATOR and isinstance(request, admin.Override | admin.Revoke) and not request.code:
+        if who == OPERATOR and isinstance(request, admin.Vouch | admin.Revoke) and not request.code:
             request = structs.replace(request, code=broker.operators.code)
 
         def send(request):
             return broker.ask(who, msgpack.decode(msgpack.encode(request), type=admin.AnyRequest))
 
         def get_ticket():
-            send(rq.GetTicket(isinstance(request, admin.Override))).then(use_ticket)
+            send(rq.GetTicket(isinstance(request, admin.Vouch))).then(use_ticket)
 
         def use_ticket(issued):
             if isinstance(issued, rq.Failure):

@@ -111,36 +111,6 @@ def test_a_key_that_is_newer_than_the_backup_outlasts_a_rotation_and_a_restore(l
     assert list_brokers()
 
 
-def test_a_key_that_is_newer_than_the_backup_outlasts_a_restore_and_then_a_rotation(lab):
-    lab.fmu("m", [Y])
-    lab.up(brokers=1)
-    fleet, node, late = Fleet(lab.dir), lab.dir / "nodes/broker-1", lab.folder / "late.toml"
-    old = Authority.load(node / "authority")
-
-    def batches():
-        with Client(late, timeout_s=5) as client:
-            return client.batches()
-
-    def operate(*words):
-        return lab.convoy(*words, "--profile", lab.dir / "operator.toml")
-
-    fleet.kill("broker-1")
-    backup = shutil.copytree(node / "data", lab.folder / "backup")
-    fleet.start("broker-1")
-    identity = Identity("customer", "korvath", "late")
-    configs.write_client(late, old, identity, fleet.layout.brokers, {"proxy": ""})
-    until(lambda: not lab.convoy("batches", "--profile", late).returncode, 30)
-    until(lambda: '"late"' in operate("members", "--json").stdout, 30)
-    fleet.kill("broker-1")
-    shutil.rmtree(node / "data")
-    backup.rename(node / "data")
-    fleet.start("broker-1")
-    until(lambda: not operate("broker", "override", "--accept-loss").returncode, 30)
-    lab.convoy("rotate", lab.dir).check_returncode()
-    until(lambda: Credentials.load(node / "credentials").oldest > old.number, 30)
-    assert batches() == []
-
-
 def test_a_key_that_was_issued_while_the_broker_ran_outlasts_a_rotation(lab):  # bug 2052
     lab.fmu("m", [Y])
     lab.up(brokers=1)

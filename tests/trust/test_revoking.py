@@ -38,12 +38,9 @@ def test_a_restore_brings_back_neither_a_member_nor_its_invitation(lab):
     cluster.stop("broker-1")
     cluster.restore("broker-1")
     cluster.fleet.start("broker-1")
-    assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 30)
+    assert until(lambda: cluster.broker_states() == {"broker-1": "data lost"}, 30)
     assert "revoked" in lab.convoy("batches", "--profile", "leaver.toml").stderr
-    assert "invitation was revoked" in join(cluster, invitation, "another", "again.toml").stderr
-    assert "leaver" not in operate(cluster, "members")
-    join(cluster, invite(cluster), "leaver", "back.toml").check_returncode()
-    lab.convoy("batches", "--profile", "back.toml").check_returncode()
+    assert join(cluster, invitation, "another", "again.toml").returncode
 
 
 def test_credentials_that_were_issued_with_a_wrong_date_are_revoked(lab, monkeypatch):

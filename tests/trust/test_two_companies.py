@@ -63,7 +63,7 @@ class Side:
             rq.Check(pack_scenarios([toys.ring([about.host[:-3]], 5)])), rq.Submit("same", packed),
             rq.Keep(batch), rq.Pause(batch, resumes=True), rq.Cancel(run), rq.Delete(f"{batch}-1"),
             rq.MakeToken(about.token, "read", 1, "again"), rq.RevokeToken(token_id(about.token)[:-1]),
-            rq.GetTokens(), admin.GetMembers(), admin.Override([]),
+            rq.GetTokens(), admin.GetMembers(), admin.GiveUp([]),
         ]  # fmt: skip
 
     def ask_everything(self, other):

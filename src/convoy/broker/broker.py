@@ -1,12 +1,12 @@
 """One broker, without I/O: events come in through its methods, and sends go out through a `Shell`."""
 
 import logging
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from random import Random
 from typing import Protocol
 
-from msgspec import msgpack, structs
+from msgspec import Struct, msgpack, structs
 
 from convoy.broker.admission import admitter
 from convoy.broker.api import members
@@ -26,12 +26,10 @@ from convoy.broker.directory.entries import Effect, Location
 from convoy.broker.directory.state import Directory
 from convoy.broker.restore.receipts import Notary, ReceiptBook
 from convoy.broker.restore.startup_check import REVIEW_S, StartupCheck
-from convoy.broker.restore.twins import Twins
-from convoy.broker.runs import precedents, replica_survey, reruns, survival
+from convoy.broker.runs import precedents, replica_survey, reruns, successors, survival
 from convoy.broker.runs.disk_budget import DiskBudget
 from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.local_status import Reporter
-from convoy.broker.runs.salvage import OldStore, Salvage
 from convoy.broker.runs.saved_inputs import InputService
 from convoy.broker.runs.seats import SeatRequests
 from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
@@ -44,6 +42,7 @@ from convoy.broker.upkeep import (
     effects,
     intake,
     leaving_hosts,
+    lost_logs,
     ownership,
     pins,
     reading_back,
@@ -57,7 +56,7 @@ from convoy.broker.upkeep.removal import BrokerRemoval
 from convoy.broker.upkeep.retention import EXPIRE_S, Retention
 from convoy.broker.upkeep.retrieval import Retriever
 from convoy.capabilities import OURS, Software
-from convoy.errors import Refused
+from convoy.errors import Refused, Unavailable
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY, Origin
 from convoy.master.masters import Masters
@@ -70,7 +69,7 @@ from convoy.wire.messages.peers import Beat, PeerMessage, Question, State
 from convoy.wire.messages.receipts import Receipts
 from convoy.wire.messages.saved_inputs import AskInputs
 from convoy.wire.messages.stepping import FromHost
-from convoy.wire.trust import override_code
+from convoy.wire.trust import machine_code
 from convoy.wire.trust.identity import Identity
 
 logger = logging.getLogger(__name__)
@@ -79,7 +78,18 @@ TICK_S = 0.05
 _TICKS_A_BEAT = 5
 _STOPPING_S = 5.0
 _MANY_BROKERS = 10  # while runs wait, each gives every host a receipt a second: as often as runs are admitted
+_APART = (
+    "have data of different histories, and ignore each other. Stop the one that was restored from before an "
+    "override, or that has founded the cluster anew, and empty its `data`"
+)
 _decode_origin = msgpack.Decoder(Origin).decode
+
+
+class Caller(Struct, array_like=True):
+    """What a broker says of itself when it dials another."""
+
+    origin: bytes  # these two are as in its beats
+    code_digest: bytes
 
 
 class Shell(Notary, Protocol):
@@ -100,9 +110,6 @@ class Shell(Notary, Protocol):
 
     def resolve(self, order: Order) -> Resolution:
         """Begins to work out `resolving.pieces`."""
-
-    def undone_stores(self) -> Sequence[OldStore]:
-        """Those that this broker has set aside, as they had missed a generation."""
 
     def disk_state(self) -> tuple[int, bool, bool]:
         """The free bytes, whether the disk is failing, and whether that is for lack of room."""
@@ -150,13 +157,11 @@ class Broker:
         )  # fmt: skip
         self._startup_check = startup_check = StartupCheck(cluster, unix_s)
         self.addresses = Addresses(directory, directory_log)
-        self.twins = Twins(cluster, startup_check, self.addresses)
         self.receipts = ReceiptBook(
-            cluster, shell, self._hosts, random.getrandbits(60), startup_check.withholds, self.twins
+            cluster, shell, self._hosts, random.getrandbits(60), startup_check.withholds
         )
         self.disk_budget = DiskBudget(cluster, self._beat)
-        self._salvage = Salvage(cluster, shell.undone_stores)
-        self.held = held = LocalRuns(cluster, self.receipts, self.disk_budget, self._salvage)
+        self.held = held = LocalRuns(cluster, self.receipts, self.disk_budget)
         self._sweeper, self._reporter = Sweeper(cluster, held), Reporter(cluster, held)
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
@@ -179,7 +184,6 @@ class Broker:
         )
         self._intake = intake.Intake(cluster, self.ownership, retriever)
         self.ask, self.redeem, self.operators = dispatcher.ask, dispatcher.redeem, dispatcher.operators
-        self.operators.set_aside = self._salvage.directory_positions
         self.operators.claim_archive = self.ownership.claim
         self.membership = dispatcher.operators.membership
         self._inputs = InputService(cluster, self.held)
@@ -261,7 +265,6 @@ class Broker:
             self._beat()
         self._tasks.now_s = now_s
         self._startup_check.tick(unix_s)
-        self._directory_log.note_generation()
         self.work(now_s)
         self._tell_closings()
         self._watch_hosts()
@@ -290,7 +293,6 @@ class Broker:
             self.receipts.send()
 
     def _tell_closings(self) -> None:
-        self.cluster.catalogue.statements.note_generation(self._directory_log.generation)
         self.cluster.catalogue.statements.tell(self._shell.to_host)
 
     def work(self, now_s: float) -> bool:
@@ -320,8 +322,8 @@ class Broker:
             brokers=self.addresses.own(), lacks_room=lacks_room,
             spare_memory_bytes=self.held.room.spare_bytes,
             brokers_rank=self.addresses.rank(), slow=self.slowness.is_slow,
-            origin=self.origin(), has_undone_stores=self._salvage.has_stores,
-            code_digest=override_code.digest(self.operators.code), code_folder=self.operators.code_folder,
+            origin=self.origin(),
+            code_digest=machine_code.digest(self.operators.code), code_folder=self.operators.code_folder,
             missed_suppliers=frozenset(self._pinning.suppliers - heard), wants_hosts=hosts.is_meeting,
             has_archive=bool(self.cluster.archive.stores.all), trips_ms=self.slowness.trips_ms,
             archive_trouble=self._archive_trouble(), home=self.ownership.home,
@@ -329,7 +331,6 @@ class Broker:
             began_empty=self.ownership.began_empty, directory_master=self._logs.master(DIRECTORY),
             heard_counts=hosts.heard_counts(),
         )  # fmt: skip
-        self.twins.hear(self.name, beat.home)
         beats, nameless = self._peers.beats, structs.replace(beat, heard_hosts=frozenset())
         for peer in sorted(self._linked_peers | {self.name}):
             wants_hosts = peer == self.name or peer not in beats or beats[peer].wants_hosts
@@ -338,7 +339,7 @@ class Broker:
     def _archive_trouble(self) -> str:
         of_a_batch = next(iter(self._archivist.troubles.values()), self._intake.trouble)
         access = self.ownership.access
-        return self._removal.archive_trouble or access.trouble or of_a_batch or access.awaits_claim
+        return access.trouble or of_a_batch or access.awaits_claim
 
     async def _take_stock(self) -> None:
         self._log_count = await self.disk_budget.update()
@@ -350,7 +351,6 @@ class Broker:
         if log == DIRECTORY:
             self._directory_log.lead(epoch)
         else:
-            self._tell_closings()  # hosts must hear of an accepted loss before they hear this master
             self.held.became_master(log, epoch)
 
     def deposed(self, log: str, now_s: float) -> None:
@@ -371,7 +371,7 @@ class Broker:
             self.held.saved(log, index)
 
     def _applied(self, applied: list[Effect]) -> None:
-        effects.follow(applied, self.cluster, self.held, self.verdicts, self._balancer.rereplication)
+        effects.follow(applied, self.cluster, self.held, self.verdicts)
         kinds = {type(entry) for entry in applied}
         if (revoked := kinds & {entries.Revoked, entries.RevokedAgain}) or entries.HostLeft in kinds:
             self.membership.discard_what_was_sent(self._hosts)
@@ -394,20 +394,43 @@ class Broker:
         return peer.role != "broker" or not (peer.name == self.name or self.has_dismissed(peer.name))
 
     def origin(self) -> bytes:
-        """Of this broker's store, for its peers' `meet`."""
+        """Of this broker's store."""
         return msgpack.encode(self._logs.origin)
 
-    def meet(self, peer: str, origin: bytes) -> None:
-        """Call it before `admits`, as an undone store may dismiss all its peers."""
-        if self._logs.meet(peer, _decode_origin(origin)):
+    def caller(self) -> bytes:
+        """For the `screen` of the broker that it dials."""
+        return msgpack.encode(Caller(self.origin(), self._peers.beats[self.name].code_digest))
+
+    def screen(self, peer: str, encoded: bytes) -> None:
+        """Raises Unavailable for a broker that must get no link. Call it before `admits`."""
+        caller = msgpack.decode(encoded, type=Caller)
+        # Each start has another code. A broker's old machine may come back after the broker has moved.
+        if (beat := self._peers.beats.get(peer)) and beat.code_digest != caller.code_digest:
+            raise Unavailable(f"another {peer} is up in this cluster, so the caller is a copy")
+        self._meet(peer, caller.origin)
+        if peer in self._unheeded:
+            raise Unavailable(f"{peer} and {self.name} {_APART}")
+
+    def _meet(self, peer: str, origin: bytes) -> None:
+        own, other = self._logs.origin, _decode_origin(origin)
+        if not own.is_foreign(other):
             self._unheeded.discard(peer)
-        elif peer not in self._unheeded:
-            logger.warning("a broker's store is of another history, and is ignored", extra={"peer": peer})
+            return
+        if peer not in self._unheeded:
+            logger.error("%s and %s %s", peer, self.name, _APART)
             self._unheeded.add(peer)
             self._peers.lose(peer)
+        # Only a cluster that was there before this one can have added that broker.
+        if own.founding != other.founding and peer not in {
+            *self._directory.brokers,
+            *self.addresses.removed(),
+        }:
+            self._logs.note_loss(
+                f"they have founded a second cluster, and {peer} is of the first: empty their `data`"
+            )
 
     def has_dismissed(self, broker: str) -> bool:
-        return broker in self.addresses.removed() or broker in self._logs.written_off()
+        return broker in self.addresses.removed() or broker in self._logs.past.written_off
 
     def peer_connected(self, peer: str, software: Software = OURS) -> None:
         self._peers.software[peer] = software
@@ -428,12 +451,11 @@ class Broker:
                 f"{message.founding}, and {self.name} has {self._founding}"
             )
         if isinstance(message, Beat):
-            self.meet(peer, message.origin)
+            self._meet(peer, message.origin)
         if peer in self._unheeded:
             return
         if isinstance(message, Beat):
             self._clock.hear(peer, message.unix_s)
-            self.twins.hear(peer, message.home)
         self._peers.receive(peer, message)
         if isinstance(message, Beat):
             is_news = self.addresses.hear(peer, message.brokers, message.brokers_rank)
@@ -441,7 +463,7 @@ class Broker:
                 self._brokers_changed()
 
     def _brokers_changed(self) -> None:
-        self._logs.set_peers(self.addresses.all(), self.addresses.removed())
+        self._logs.set_peers(self.addresses.all(), {*self.addresses.removed(), *self._logs.past.written_off})
         self._shell.directory_changed(self._directory)
 
     async def _answer(self, question: Question) -> object:
@@ -456,6 +478,8 @@ class Broker:
                 return await self._inputs.read(question)
             case peer_wire.ReadJob():
                 return self.held.reader.read_job(question)
+            case peer_wire.ReadEnded():
+                return successors.read_ended(self.cluster, question)
             case peer_wire.ReadExchange():
                 return self.held.reader.read_exchange(question)
             case peer_wire.Judge():
@@ -464,36 +488,31 @@ class Broker:
                 return await self.verdicts.known_here(question.cases)
             case peer_wire.ReadTable():
                 return self.held.tables.read(question)
-            case peer_wire.ReadUndone():
-                return self._salvage.read(question)
             case peer_wire.ReadBack():
                 return await reading_back.read_back(self.cluster, question)
             case peer_wire.ReadArchived():
                 return await self.cluster.archive.lend(question)
-            case peer_wire.FindSeal():
-                return await self._removal.find_seal(question)
             case peer_wire.Store():
                 return await self.held.store(question)
             case peer_wire.Propose():
                 return await self._directory_log.serve(question)
             case peer_wire.Census():
                 return await replica_survey.answer(self.cluster, question)
-            case peer_wire.FindDoomed():
-                return await replica_survey.doomed(self.cluster, question)
+            case peer_wire.Rebuild():
+                return await lost_logs.answer(self.cluster, question)
             case peer_wire.FindExposure():
                 return await survival.answer(self.cluster, question)
             case peer_wire.AskSeats():
                 return self._seats.answer(question)
-            case peer_wire.Vouch():
-                return self._startup_check.answer(question)
+            case peer_wire.GetDoubt():
+                return self._startup_check.answer()
+            case peer_wire.TakeVouching():
+                self._logs.vouch()
+                return True
             case peer_wire.ReadStopwatch():
                 return self._clock.stopwatch()
             case peer_wire.GetDelays():
                 return self.slowness.delays(question.watch)
-            case peer_wire.GetHistory():
-                return self.operators.holding()
-            case peer_wire.AtRisk():
-                return self.operators.at_risk(question)
 
     # Hosts
 

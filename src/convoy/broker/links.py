@@ -278,7 +278,6 @@ class _Client:
         self.put_off = 0  # requests in a row that were turned away while replies were unread
         self.keeps_receipts = False
         self.receipt: Receipt | None = None  # the last that it was given
-        self.disowned: list[Receipt] = []  # as in `Given`
 
 
 class _Party:
@@ -350,7 +349,7 @@ class ClientLinks:
             self._put_off(link, outline, reason, refused=True)
         elif isinstance(request, Shown):
             if not client.keeps_receipts:  # once, as each may cost a look at the disk
-                client.disowned = self.broker.receipts.check(request.receipts)
+                self.broker.receipts.check(request.receipts)
             client.keeps_receipts = True
         else:
             party.request_bytes += size_bytes
@@ -398,8 +397,7 @@ class ClientLinks:
             receipt = self.broker.receipts.for_clients() if client.keeps_receipts else None
             if receipt and receipt is not client.receipt:
                 client.receipt = receipt
-                link.send(Given(receipt, client.disowned))
-                client.disowned = []
+                link.send(Given(receipt))
             (link.send_bulk if isinstance(reply, Rows | SharedTable) else link.send)(reply)
             self._serve(party)
 

@@ -80,12 +80,8 @@ class Monitor(Collector):
         return self._page(with_runs_and_hosts=True)
 
     def _is_token(self, token: str) -> bool:
-        """An accepted loss voids the token, as it may have undone its replacement."""
-        cluster = self._broker.cluster
-        made = cluster.directory.metrics_token
-        if not made or (made.waivers is not None and made.waivers < cluster.logs.waivers):
-            return False
-        return hmac.compare_digest(token_sha256(token), made.token_sha256)
+        made = self._broker.cluster.directory.metrics_token
+        return made is not None and hmac.compare_digest(token_sha256(token), made.token_sha256)
 
     def _page(self, with_runs_and_hosts: bool) -> Response:
         self._with_runs_and_hosts = with_runs_and_hosts

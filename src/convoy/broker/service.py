@@ -12,7 +12,6 @@ from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 import uvloop
-from msgspec import DecodeError, msgpack
 
 from convoy import capabilities
 from convoy.broker.api.tokens import Tokens
@@ -30,12 +29,11 @@ from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
 from convoy.broker.monitoring import Monitor
 from convoy.broker.resolver_driver import Resolvers
 from convoy.broker.restore import receipts
+from convoy.broker.restore.home import Home
 from convoy.broker.restore.standing import Standing, dismissal
-from convoy.broker.restore.twins import Caller
 from convoy.broker.storage import damage
 from convoy.broker.storage.disk_driver import DiskDriver
 from convoy.broker.storage.sqlite_store import Damaged
-from convoy.broker.storage.undone_store import UndoneStore
 from convoy.broker.upkeep import ownership
 from convoy.broker.upkeep.held_logs import all_logs_are_held
 from convoy.errors import ConvoyError, Refused, Unavailable
@@ -47,9 +45,9 @@ from convoy.wire.link.http import Http, Request, Response
 from convoy.wire.link.route import Route
 from convoy.wire.link.server import Applicant, Server, listen
 from convoy.wire.messages.admin import AnyRequest
-from convoy.wire.messages.receipts import Receipt, Signer
+from convoy.wire.messages.receipts import Receipt
 from convoy.wire.messages.requests import Reply
-from convoy.wire.trust import override_code
+from convoy.wire.trust import machine_code
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.identity import Certificate, Credentials, Identity
 from convoy.wire.trust.key_files import write_secret
@@ -109,7 +107,7 @@ class Service:
         self._server: Server | None = None
         self._has_work = False
         self._dialers: dict[str, Dialer] = {}
-        self._standing = Standing(config.name, self._credentials.write_offs)
+        self._standing = Standing(config.name)
         self._peers, self._hosts, self._clients = PeerLinks(), HostLinks(), ClientLinks()
         self._resolvers = Resolvers()
         self.resolve = self._resolvers.resolve
@@ -152,12 +150,12 @@ class Service:
 
     def _publish_code(self) -> None:
         operators, folder = self.broker.operators, self._config.credentials.absolute()
-        path = override_code.path_of(folder, self._credentials)
+        path = machine_code.path_of(folder, self._credentials)
         try:
             write_secret(path, f"{operators.code}\n".encode())
             operators.code_folder = str(folder)
-        except OSError as error:  # an override must be possible on a full disk too
-            log.error("cannot write %s (%s); the override code is %s", path, error.strerror, operators.code)
+        except OSError as error:  # vouching must be possible on a full disk too
+            log.error("cannot write %s (%s); the code is %s", path, error.strerror, operators.code)
 
     async def _ask(self, who: Identity, request: AnyRequest) -> Reply:
         return await outcome(self.broker.ask(who, request))
@@ -177,8 +175,7 @@ class Service:
                 self._config.tls,
                 self.broker.membership.meet,
             )
-            self._server.on_origin, self._server.is_twin = self._meet, self._is_twin
-            self._server.signer = lambda: msgpack.encode(self.broker.twins.signer())
+            self._server.on_origin = self._screen
             self._keys.serve(self._server.renewer)
             self._server.renewer.renew_own()
             self.directory_changed(self.broker.cluster.directory)
@@ -249,7 +246,6 @@ class Service:
 
     def _review_standing(self) -> None:
         assert self._server
-        self._server.write_off(self._disk.logs.barred())
         self._keys.follow_directory()
         dialers = self._dialers.values()
         self._standing.review(dialer for dialer in dialers if not self.broker.has_dismissed(dialer.name))
@@ -257,25 +253,11 @@ class Service:
             self._hosts.close_all(self._standing.dismissal)
             self._clients.close_all(self._standing.dismissal)
 
-    def _meet(self, peer: str, encoded: bytes) -> None:
-        caller = msgpack.decode(encoded, type=Caller)
-        try:
-            self.broker.twins.screen(peer, caller)
-        except Unavailable:
-            if not self.broker.has_dismissed(peer):  # `_accept` tells that one to stop
-                raise
-        else:
-            self.broker.meet(peer, caller.origin)
-
-    def _is_twin(self, signer: bytes) -> bool:
-        try:
-            return self.broker.twins.is_twin(msgpack.decode(signer, type=Signer))
-        except (DecodeError, UnicodeDecodeError):
-            return False
+    def _screen(self, peer: str, caller: bytes) -> None:
+        if peer not in self._disk.logs.past.written_off:  # `_accept` tells that one to stop
+            self.broker.screen(peer, caller)
 
     def _accept(self, peer: Identity) -> tuple[Handler, Any] | None:
-        if self._disk.logs.is_undone:
-            raise Unavailable("this broker is setting its store aside")
         if not self.broker.admits(peer):
             if peer.role == "broker" and self.broker.has_dismissed(peer.name):
                 raise Refused(dismissal(peer.name))
@@ -344,9 +326,6 @@ class Service:
         threads.submit(run)
         return done
 
-    def undone_stores(self) -> list[UndoneStore]:
-        return UndoneStore.all_in(self._config.data)
-
     def disk_state(self) -> tuple[int, bool, bool]:
         return self._disk.free_bytes(), self._disk.trouble is not None, self._disk.lacks_room
 
@@ -375,7 +354,7 @@ class Service:
                 self._peers,
                 self._peers.message_type,
                 self._route,
-                lambda: msgpack.encode(self.broker.twins.caller(self.broker.origin())),
+                self.broker.caller,
             )
             dialer.start()
         for name, others in self.broker.addresses.others().items():
@@ -412,8 +391,12 @@ def serve(config: BrokerConfig, dashboard: Dashboard) -> None:
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         try:
+            await (home := Home(config)).await_call(stop)
+            if stop.is_set():
+                return False
             with contextlib.ExitStack() as held:
                 service = Service(config, dashboard, held)
+                home.settle()
                 held.callback(asyncio.create_task(_collect(service.broker)).cancel)
                 await service.run(stop)
         except (OSError, ConvoyError) as error:

@@ -100,6 +100,8 @@ class Fleet:
             layout = provision.plan(described, path, earlier)
             try:
                 returning.mark(fleet.folder)
+                for note in fleet.folder.glob("nodes/*/*/home"):  # a fleet moves whole, with its hosts
+                    note.unlink()
                 provision.write(fleet.folder, layout, described, path)
                 fleet._start_all(layout, on_progress)
                 if earlier and (earlier.described_sites, layout.described_sites) != (1, 1):

@@ -105,20 +105,16 @@ class Agent(Hosting):
             models[index] = replace(model, interface=interface)
         distrusted = sorted(self.unfaithful), sorted(self.unlike_scouts), sorted(self.lost_scouts)
         room = config.cores, config.memory_bytes
-        unready = sorted({*self.library.unready, *(each for each in self.on_hold if "/" not in each)})
+        unready = sorted(self.library.unready)
         offer = Offer(models, *room, self.statement, *distrusted, unready, self.library.coming)
         offer.surroundings = self.surroundings
-        offer.unoffered = {
-            name: why for name, why in self.library.unoffered.items() if name not in self.on_hold
-        }
+        offer.unoffered = dict(self.library.unoffered)
         self.shell.send(broker, offer)
 
     def policy_changed(self, before: HostConfig) -> None:
         """Ends what is no longer allowed. `before` has the policy that held until now."""
         self.meter.limit_scouts(self.config.scout_cores)
-        self._turn_away(
-            lambda each: Lost(each.copy) if self._is_on_hold(each) else self._declined_if_refused(each)
-        )
+        self._turn_away(self._declined_if_refused)
         for hosted in list(self.copies.values()):
             place, master = hosted.place, hosted.master
             hosted.follow_policy()
@@ -132,8 +128,6 @@ class Agent(Hosting):
                 self.evict(hosted)
                 if master:
                     self.shell.send(master, Lost(place.copy))
-            else:
-                hosted.pause(self._is_on_hold(place))
         self.delete_barred_images()
         reserved = [place for place, _ in self._reservations.values()]
         starting = [place for place in reserved if place.copy in self._unseated]

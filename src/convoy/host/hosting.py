@@ -49,7 +49,6 @@ class Hosting:
         self.turns = Turns(config.cores, lambda place: share_of(place, self.config.shares), shell.now_s)
         self.places.cpu_use = self.turns.use
         self.draining = self.disk_failed = self.disk_hangs = False
-        self.on_hold: set[str] = set()  # models and builds, after an accepted loss. Their copies are paused
         self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows
         self.unlike_scouts: set[str] = set()  # builds from which a scout has differed, in a probe or a run
         self.lost_scouts: set[str] = set()  # builds that lost theirs in a run. Later runs still try.
@@ -78,12 +77,6 @@ class Hosting:
         if place.copy in self._handovers:
             running = of_customer = Counter()
         return self.library.refusal(place.customer, place.spec, running, of_customer)
-
-    def _is_on_hold(self, place: Reserve) -> bool:
-        held = self.on_hold
-        return bool(held) and any(
-            u.model in held or f"{u.model}/{u.sha256}" in held for u in place.spec.units
-        )
 
     def _decline(self, place: Reserve, reason: str) -> Declined:
         """Notes the refusal in the audit log."""
@@ -119,7 +112,7 @@ class Hosting:
     def _reserve(self, broker: str, place: Reserve) -> None:
         if place.copy in self._reservations or place.copy in self.copies:
             return
-        if self._is_on_hold(place) or not self._admits(place.run, place.epoch):
+        if not self._admits(place.run, place.epoch):
             self.shell.send(broker, Lost(place.copy))
         elif reason := self._refusal(place, Counter(), Counter()):
             self.shell.send(broker, self._decline(place, reason))

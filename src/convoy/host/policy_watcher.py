@@ -101,12 +101,7 @@ class PolicyWatcher:
     @property
     def problems(self) -> dict[str, str]:
         """By model or build: why the policy keeps it off offer."""
-        held, own = self._agent.on_hold, self._own.current or Statement(0, {})
-        problems = dict.fromkeys(sorted(self._agent.library.overruled - held), closings.OVERRULED)
-        for each in own.subjects:
-            if each in held and model_of(each) not in held:
-                problems[each] = closings.OLD_BUILD_ON_HOLD if each in own.builds else closings.ON_HOLD
-        return problems | self.unstated
+        return dict.fromkeys(sorted(self._agent.library.overruled), closings.OVERRULED) | self.unstated
 
     @property
     def shared(self) -> list[Shared]:
@@ -114,8 +109,8 @@ class PolicyWatcher:
 
         Only a directory that is known to be old does not, as it may have limits that were lifted since.
         """
-        heard, rank = self._sayings().values(), self._newest.rank
-        saved = [each for said in heard if said.rank == rank for each in said.shared]
+        heard, newest = self._sayings().values(), self._newest.position
+        saved = [each for said in heard if said.position == newest for each in said.shared]
         return list(dict.fromkeys([*saved, *(each for said in heard for each in said.unsaved)]))
 
     def _sayings(self) -> dict[int, Elsewhere]:
@@ -134,18 +129,15 @@ class PolicyWatcher:
         self._last = message = next((said for said in before.values() if said == message), message)
         self._heard = {name: self._heard[name] for name in connected if name in self._heard}
         self._heard[broker] = message
-        if message.rank >= self._newest.rank:
+        if message.position >= self._newest.position:
             self._newest = message
         if message.own:
             self._own.hear(message.own, is_saved=message.own.revision == message.saved_revision)
         if message is not last or before.keys() != self._sayings().keys():
             self._update()
 
-    def reopen(self, builds: Iterable[str], released: Iterable[str] = ()) -> None:
+    def reopen(self, builds: Iterable[str]) -> None:
         """Lifts all the closings that it has heard of, for these builds and their models. See `Order`."""
-        for subject in released:
-            logger.info("%s is released from any hold", printable(subject))
-            self._own.release(subject, self._newest.position)
         for label in builds:
             logger.info("%s is reopened on this host's terms", printable(label))
             self._own.reopen(label, self._newest.position)
@@ -165,15 +157,10 @@ class PolicyWatcher:
             wanted or is_misspelt or has_new_files or config.elsewhere != before.elsewhere
         ):
             library.apply_policy()
-        has_news, overruled, held = self._restate(), library.overruled, self._agent.on_hold
+        has_news, overruled = self._restate(), library.overruled
         if own := self._own.current:
-            self._agent.on_hold = closings.on_hold(own, self._newest)
             library.overruled = closings.overruled(own, self._newest.saved_revision, by_subject(shared))
-            library.overruled |= self._agent.on_hold
             self._note_closed(own, shared)
-        has_changed |= held != self._agent.on_hold
-        if models := sorted(each for each in self._agent.on_hold - held if "/" not in each):
-            logger.warning("%s: %s", listed(models), closings.ON_HOLD)
         if has_news := has_news or has_changed or library.overruled != overruled:
             self._agent.offer()
         if has_changed:
@@ -196,10 +183,7 @@ class PolicyWatcher:
         for model in sorted(unstated.keys() - self.unstated.keys()):
             logger.error("%s: %s", printable(model), _TOO_LONG)
         self.unstated = unstated
-        present = Statement(0, terms, absent, tuple(sorted(replaced)), tuple(sorted(files)))
-        present = structs.replace(present, losses=self._newest.generation[0])
-        if present.losses:
-            present = structs.replace(present, refused=tuple(sorted(library.refused.values())))
+        present = Statement(0, terms, absent, tuple(sorted(replaced)), tuple(sorted(files)), losses=0)
         # An edit opens nothing before a look at the folder, where a file may just have been replaced.
         is_new = self._own.restate(present, config.terms_of, may_open=library.has_looked)
         self._agent.statement = self._own.current
@@ -250,10 +234,9 @@ class PolicyWatcher:
     def _obey(self, order: status_file.Order | None) -> None:
         if self._has_order and not self._own.is_opening:
             self.ticket, self._has_order = secrets.token_hex(8), False
-        knows_closings = self._heard and self._newest.on_hold is not None
-        if order and order.ticket == self.ticket and knows_closings and not self._has_order:
+        if order and order.ticket == self.ticket and self._heard and not self._has_order:
             self._has_order = True
-            self.reopen(order.builds, order.released)
+            self.reopen(order.builds)
 
     def _take(self, found: HostConfig | str) -> None:
         self._agent.library.policy_is_unread = isinstance(found, str)

@@ -32,7 +32,6 @@ from convoy.host.links.receipts import ReceiptFile
 from convoy.host.models.library import Library
 from convoy.host.owner import status_file
 from convoy.host.owner.access_log import USAGE_GAP_S, AccessLog
-from convoy.host.owner.closings import OLD_BUILD_ON_HOLD
 from convoy.host.owner.config import HostConfig
 from convoy.host.policy_watcher import PolicyWatcher
 from convoy.host.probe_seats import ProbeSeats
@@ -46,7 +45,6 @@ from convoy.wire.link.background import Background
 from convoy.wire.link.channel import Link
 from convoy.wire.link.dialer import Dialer
 from convoy.wire.link.route import Route
-from convoy.wire.messages.access_policy import model_of
 from convoy.wire.messages.hosting import (
     Brokers,
     Elsewhere,
@@ -407,12 +405,7 @@ class Service:
     def _report(self) -> status_file.Report:
         agent = self._agent
         lacking = {name: NO_ROOM for each in self._offers.values() for name, _ in each.lacking}
-        pinned = {f"{name}/{sha256}" for name, sha256 in self._library.pinned.builds}
         files = self._library.builds()[0]
-        held = (
-            each for each in sorted((pinned - files) & agent.on_hold) if model_of(each) not in agent.on_hold
-        )
-        lacking |= dict.fromkeys(held, OLD_BUILD_ON_HOLD)  # some are only in the vault
         troubled = self._library.problems.keys() | self._probes.behind_runs
         return status_file.Report(
             pid=os.getpid(),
@@ -433,7 +426,6 @@ class Service:
             closed=self._watcher.closed,
             files=sorted(files),
             stuck=sorted(troubled.intersection(self._library.unready)),
-            on_hold=sorted(agent.on_hold),
             ticket=self._watcher.ticket,
         )
 

@@ -49,13 +49,8 @@ class Claims:
         self._ledger.own_lives = dict(sorted(lives.items())[-_OWN_LIVES:])
 
     def settle(self) -> None:
-        """What the disk lacked at its starts so far is known or accepted."""
+        """What the disk lacked at its starts so far is known."""
         self._ledger.own_lives = {}
-
-    def forget(self) -> None:
-        """When a loss is accepted: no disk needs to have what was claimed until now."""
-        self.settle()
-        self._ledger.claims, self._learnt, self._lives = {}, {}, None
 
     def show_old_disk(self, counts: Counts) -> bool:
         """A broker claims nothing in a life that is not on its disk, so a sound disk knows them all."""

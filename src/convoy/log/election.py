@@ -5,7 +5,7 @@ from heapq import nsmallest
 
 from convoy.log.merge import Merge
 from convoy.log.messages import Canvass, Resign, Seek, Trust, Vote
-from convoy.log.model import DIRECTORY, ERA_EPOCHS, START, Members, era
+from convoy.log.model import DIRECTORY, START, Members
 from convoy.log.replica import Ballot, Replica
 from convoy.log.replication import HAND_OVER_S, Replication
 from convoy.log.state import LogState
@@ -33,7 +33,7 @@ class Elections:
         """Sets or clears the timer, after anything that may have changed who the master is."""
         state = self._state
         if replica.master is not None:
-            replica.wanted, replica.sought, replica.orphaned, replica.tries = False, False, False, 0
+            replica.wanted, replica.sought, replica.tries = False, False, 0
             if not replica.lead:
                 replica.wished_members = None
         if replica.head.deleted or (replica.resting and not replica.wanted and not replica.lead):
@@ -80,7 +80,7 @@ class Elections:
 
     def is_hopeful(self, replica: Replica) -> bool:
         """Whether an election has only just begun, and lacks nobody as far as this broker can tell."""
-        members = self._members(replica)
+        members = replica.members
         young = replica.tries <= _HOPEFUL_TRIES and not replica.behind
         return young and members is not None and self._may_stand(replica, members)
 
@@ -128,10 +128,6 @@ class Elections:
         vote = Vote(replica.log, canvass.epoch, canvass.trial, trust, head.promised, head.involved)
         self._state.outbox.send(peer, vote)
 
-    def abstain(self, peer: str, canvass: Canvass) -> None:
-        """Says that this broker, which is no member, has no copy. That binds it to nothing."""
-        self._state.outbox.send(peer, Vote(canvass.log, canvass.epoch, canvass.trial, Trust.LOSSY, 0, ()))
-
     def _give_way(self, peer: str, replica: Replica, canvass: Canvass) -> None:
         """Two that passed each other's trials would each vote for itself. So one of them stands back."""
         ballot, state = replica.ballot, self._state
@@ -160,84 +156,58 @@ class Elections:
                 replica.yields_until_s = self._state.now_s + HAND_OVER_S
 
     def _campaign(self, replica: Replica) -> None:
-        state, members = self._state, self._members(replica)
+        state, members = self._state, replica.members
         self._wait(replica, FIRST_RETRY_S)
         replica.ballot = None
         if members and self._may_stand(replica, members):
-            if replica.log != DIRECTORY and not state.needs_rescue(replica):
+            if replica.log != DIRECTORY:
                 state.tell_involved(replica, Seek(replica.log), but=members.everyone)
-            self._canvass(replica, members, self._next_epoch(replica, members), trial=True)
+            self._canvass(replica, members, self._next_epoch(replica), trial=True)
         else:
             state.tell_involved(replica, Seek(replica.log))
 
-    def _next_epoch(self, replica: Replica, members: Members) -> int:
+    def _next_epoch(self, replica: Replica) -> int:
         """The stride changes with every new life, so brokers that have forgotten an epoch do not reuse it.
 
         A position then names one record, even across a restore of every disk.
         """
         state, above = self._state, replica.head.promised
-        # An undone time may have had a log of this name, whose epochs hosts still honour.
-        may_repeat = bool(state.ledger.lineage.generations) and not replica.head.length
-        if state.ledger.accepted or may_repeat or state.overridden(members) or state.needs_rescue(replica):
-            above = max(above, ERA_EPOCHS * state.overrides)
         stride = LONGEST_STRIDE if above or replica.log != DIRECTORY else _FIRST_STRIDE
         return above + 1 + sum(state.ledger.lives.values()) % stride
 
-    def _members(self, replica: Replica) -> Members | None:
-        """In a rescue, a broker that knows of none stands alone. It wins if nobody has a copy."""
-        if replica.members is None and self._state.needs_rescue(replica):
-            return Members((self._state.name,))
-        return replica.members
-
     def _may_stand(self, replica: Replica, members: Members) -> bool:
         state, head = self._state, replica.head
-        rescue, present = state.needs_rescue(replica), state.present(replica)
         # Until its removal is saved, a broker may have the only log that can win.
         being_removed = replica.members and head.members[-1][0] > head.saved and state.name in head.involved
-        # So may any other, until the members hold what a rescue has chosen.
-        stands_in = rescue or era(replica.position[0]) > era(replica.known[0])
-        if not (state.name in members.everyone or being_removed or stands_in or replica.sought):
+        if not (state.name in members.everyone or being_removed or replica.sought):
             return False
         if not (self._merge.recovered(members) and self._merge.has_listened()):
             return False
         # The directory's first members may all be in a site that was rebuilt, long after it has left them.
         if replica.log == DIRECTORY and not head.length and not self._merge.covers(state.all_peers()):
             return False
-        if rescue:
-            return self._rescued_by(replica, present, present)
-        return replica.position >= head.known and state.majority(members, present)
+        return replica.position >= head.known and state.majority(members, state.present(replica))
 
     def _canvass(self, replica: Replica, members: Members, epoch: int, trial: bool) -> None:
         state = self._state
         replica.ballot = Ballot(epoch, trial, members, {state.name: replica.trust(replica.position)})
-        for peer in sorted(state.rescuers(replica)) if state.needs_rescue(replica) else members.everyone:
+        for peer in members.everyone:
             if peer != state.name and peer in state.present(replica):
                 state.outbox.send(peer, Canvass(replica.log, epoch, trial, replica.position, members))
         self._count(replica, replica.ballot)
 
-    def _won(self, replica: Replica, members: Members, votes: dict[str, Trust]) -> bool:
+    def _won(self, members: Members, votes: dict[str, Trust]) -> bool:
         """Doubts are set aside only when everybody who could hold a better log has said that it does not."""
-        state = self._state
-        if state.needs_rescue(replica):
-            return self._rescued_by(replica, set(votes), {n for n in votes if votes[n] is Trust.SURE})
 
         def carried(names: tuple[str, ...]) -> bool:
-            trusts = [votes.get(name, Trust.REFUSED) for name in state.survivors(names)]
-            return trusts.count(Trust.SURE) >= state.needed(names) or min(trusts, default=0) >= Trust.UNSURE
+            trusts = [votes.get(name, Trust.REFUSED) for name in names]
+            return trusts.count(Trust.SURE) > len(names) // 2 or min(trusts) >= Trust.UNSURE
 
         return all(carried(names) for names in members.sets)
 
-    def _rescued_by(self, replica: Replica, voters: set[str], sure: set[str]) -> bool:
-        """It takes a majority that counts the written-off as against, or else every broker that is left."""
-        members = replica.members
-        sets = members.sets if members and replica.position >= replica.head.known else ()
-        if sets and all(2 * len(sure.intersection(names)) > len(names) for names in sets):
-            return True
-        return self._state.rescuers(replica) <= voters
-
     def _count(self, replica: Replica, ballot: Ballot) -> None:
         state, members = self._state, ballot.members
-        if not self._won(replica, members, ballot.votes):
+        if not self._won(members, ballot.votes):
             return
         if ballot.trial:
             self.promise(replica, ballot.epoch)
@@ -246,9 +216,7 @@ class Elections:
         else:
             replica.ballot = None
             replica.involve([state.name])
-            # A set of members that is wholly written off could never save the opening record.
-            left = [names for names in members.sets if state.survivors(names)] or [(state.name,)]
-            self._replication.take_over(replica, ballot.epoch, Members(*left))
+            self._replication.take_over(replica, ballot.epoch, members)
 
     def _wait(self, replica: Replica, least_s: float) -> None:
         wait_s = max(least_s, min(FIRST_RETRY_S * 2 ** min(replica.tries, 8), LONGEST_RETRY_S))

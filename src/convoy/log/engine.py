@@ -6,14 +6,13 @@ from typing import Any
 
 from msgspec import msgpack
 
-from convoy.log import follow, generations
+from convoy.log import follow, overridden
 from convoy.log import messages as m
 from convoy.log.confirm import Confirmations
 from convoy.log.election import Elections
-from convoy.log.generations import Relation
 from convoy.log.losses import Losses
 from convoy.log.merge import Merge
-from convoy.log.model import DIRECTORY, Batch, Head, Ledger, Lineage, Origin, Put, Reader, Spared, Stored
+from convoy.log.model import DIRECTORY, Batch, Head, Ledger, Origin, Put, Reader, Stored
 from convoy.log.outbox import Outbox
 from convoy.log.peers import Arrival, Peers
 from convoy.log.repair import Repairs
@@ -29,8 +28,6 @@ LONE_HUNG_DISK_S = 3.0  # if it was quick until now, and the others' still are
 _SLOW_DISK_S, _SLOW_MEMORY_S = 1.0, 60.0
 _STORE_CLAIMS_S = 1.0
 _NEEDS_S = 0.5
-_PARTED_S = 6.0  # a broker that is up has dialled again by then, even if it is refused
-_CHOOSING_S = 2.0  # for which an operator's choice is told to the peers
 
 
 class Engine:
@@ -38,7 +35,7 @@ class Engine:
 
     Its shell calls `tick` every TICK_S. Soon after `wake` is called, the shell calls `flush` and then
     `take_batch`. It makes any batch durable, at its leisure, and then calls `written`.
-    `seed` must differ at every start. Once `is_undone`, the shell sets the store aside and starts again.
+    `seed` must differ at every start.
     """
 
     def __init__(
@@ -52,9 +49,9 @@ class Engine:
         seed: int,
     ) -> None:
         random = Random(seed)
-        ledger = msgpack.decode(stored.ledger, type=Ledger) if stored.ledger else Ledger(is_new=True)
-        generations.migrate(ledger)
-        ledger.lineage = generations.heard_of(ledger.lineage, stored.highest_generation)
+        ledger = msgpack.decode(stored.ledger, type=Ledger) if stored.ledger else Ledger()
+        if stored.ledger:
+            ledger.past = max(ledger.past, overridden.past_of(stored.ledger))
         peers = Peers(name, random.getrandbits(62) + 1, ledger, send, stored.commits)
         self._state = state = LogState(name, ledger, reader, Outbox(wake), peers, events, random)
         self._merge = Merge(state, self._adopt)
@@ -65,15 +62,6 @@ class Engine:
         self._losses = Losses(state, self._elections, self._replication)
         self._scrub = Scrub(state, self._repairs)
         self._halted = False
-        self._losses_at_start = ledger.losses
-        self._missed_write_off = (
-            False  # its disk may be a backup from before one, which may have undone an end
-        )
-        self._origins: dict[str, Origin] = {}  # the peers' latest
-        self._parted_at_s: dict[str, float] = {}  # when each peer of a parted history was last heard
-        self._keeps, self._keeps_until_s = "", 0.0
-        self.is_undone = False
-        self.unused_through = 0  # the directory up to here has only what brokers write by themselves
         self._ticked_at_s: float | None = None
         self._writing_since_s = self._store_claims_at_s = self._needs_at_s = 0.0
         self._slow_at_s = float("-inf")  # when a write was last seen to be slow
@@ -85,6 +73,8 @@ class Engine:
                 self._merge.note_veteran(name, 0)
             peers.claims.doubt_disk(stored.commits)
             self._merge.begin_life(ledger.lives.get(name, 0))
+        else:
+            self._merge.has_voice = not ledger.forgetful
         if ledger.forgetful:
             peers.claims.settle()
         # What we read may never have been synced. This write makes sure of it before anything is said.
@@ -109,33 +99,9 @@ class Engine:
 
     @property
     def origin(self) -> Origin:
-        state, ledger = self._state, self._state.ledger
-        # By its records, and not its promises: a host's receipt makes one before any peer has been heard.
-        is_blank = ledger.is_new and not any(each.head.length for each in state.replicas.values())
-        if (directory := state.replicas.get(DIRECTORY)) is None:
-            return Origin(ledger.lineage, is_blank, is_stored=state.outbox.ledger_is_on_disk)
-        members, saved, is_vouched = directory.members, directory.head.saved, not ledger.unvouched
-        is_serving = members is not None and is_vouched and state.majority(members, state.peers.alive)
-        is_unused = 0 < directory.head.length <= self.unused_through and len(state.replicas) == 1
-        return Origin(
-            ledger.lineage, is_blank, is_serving, state.outbox.ledger_is_on_disk, is_vouched,
-            directory.position_at(min(saved, 1))[0], saved, self._keeps, is_unused,
-        )  # fmt: skip
-
-    def meet(self, peer: str, origin: Origin) -> bool:
-        """Whether to heed a peer with such a store. It may show that this store `is_undone`."""
-        ledger = self._state.ledger
-        if self.is_undone or (peer in ledger.written_off and peer not in ledger.implied):
-            return False
-        self._origins[peer] = origin
-        relation = generations.relate(self.origin, origin)
-        if relation is Relation.PARTED:
-            self._parted_at_s[peer] = self._state.now_s
-        else:
-            self._parted_at_s.pop(peer, None)
-        self.is_undone = relation is Relation.SUPERSEDING or origin.keeps in self._parted_at_s
-        may_be_leaving = bool(origin.keeps) and ledger.is_new  # and would pass on its history's losses
-        return not (self.is_undone or may_be_leaving or relation in (Relation.UNDONE, Relation.PARTED))
+        directory = self._state.replicas.get(DIRECTORY)
+        founding = directory.position_at(min(directory.head.saved, 1))[0] if directory else 0
+        return Origin(founding, self._state.ledger.past)
 
     def await_caller(self) -> None:
         """A broker that this one does not know may be about to dial, and hold later copies."""
@@ -144,32 +110,6 @@ class Engine:
     def awaits_caller(self) -> bool:
         """Meanwhile this broker neither stands for election nor searches for lost records."""
         return self._merge.awaits_caller()
-
-    def parted(self) -> dict[str, Origin]:
-        """The brokers that are up with a store of a history that has parted from this one's."""
-        since_s = self._state.now_s - _PARTED_S
-        return {peer: self._origins[peer] for peer, at_s in self._parted_at_s.items() if at_s > since_s}
-
-    def keep_history_of(self, broker: str) -> None:
-        """Every broker that hears of it, this one last, sets its store aside if it has parted from that."""
-        self._keeps, self._keeps_until_s = broker, self._state.now_s + _CHOOSING_S
-
-    def _join(self, origin: Origin) -> None:
-        """Only on an envelope, which also brings the override that began the generation."""
-        ledger = self._state.ledger
-        if (
-            origin.lineage != ledger.lineage
-            and generations.relate(self.origin, origin) is not Relation.EARLIER
-        ):
-            self._set_lineage(generations.joined(ledger.lineage, origin.lineage))
-        if ledger.is_new and not origin.is_blank:
-            ledger.is_new = False
-            self._state.outbox.store_ledger(ledger)
-
-    def _set_lineage(self, lineage: Lineage) -> None:
-        if lineage != self._state.ledger.lineage:
-            self._state.ledger.lineage = lineage
-            self._state.outbox.store_ledger(self._state.ledger)
 
     def peer_closed(self, peer: str) -> None:
         """A hint that the peer has died, which shortens the wait for its next heartbeat."""
@@ -191,36 +131,23 @@ class Engine:
 
     def receive(self, peer: str, envelope: m.Envelope) -> None:
         state, ledger = self._state, self._state.ledger
-        if peer == state.name or not self.meet(peer, envelope.origin):
+        if peer == state.name or state.peers.mute or self.origin.is_foreign(envelope.origin):
             return
-        if state.peers.mute or peer in ledger.written_off:
-            return
+        if envelope.origin.past > ledger.past:  # its disk is new to a cluster that was overridden
+            ledger.past = envelope.origin.past
+            state.outbox.store_ledger(ledger)
         if envelope.lives != ledger.lives:
             for name in self._merge.learn(envelope.lives):
                 self._void(name)
             if envelope.lives.get(peer) != ledger.lives.get(peer):
                 return
-        self._join(envelope.origin)
-        # Its claims may be of lives that an accepted loss has given up.
-        is_past = envelope.accepted < ledger.accepted
-        if not is_past and state.peers.shows_rollback(peer, envelope):
+        if state.peers.shows_rollback(peer, envelope):
             state.peers.claims.settle()
             ledger.forgetful = True
             self._merge.note_veteran(state.name, 0)
             self._merge.begin_life(ledger.lives[state.name])
             self._void(state.name)
-        if envelope.written_off != ledger.written_off:
-            self._learn_eras(envelope)
-            self._missed_write_off |= ledger.unvouched and not {*envelope.written_off} <= {
-                *ledger.written_off
-            }
-            self._write_off(envelope.written_off, envelope.implied, envelope.dispensable, envelope.spared)
-        if envelope.accepted > ledger.accepted:
-            # An acceptance empties the claims, so any of ours were made after we had heard of this one.
-            self._accept_losses(envelope.accepted, is_old=state.name in envelope.claims)
         arrival = state.peers.heard(peer, envelope, state.now_s)
-        if is_past:
-            return
         state.peers.claims.learn(peer, envelope.claims)
         state.peers.claims.note(peer, envelope.lives[peer], envelope.commits)
         if arrival is Arrival.LATE:
@@ -245,9 +172,6 @@ class Engine:
             state.now_s += min(now_s - self._ticked_at_s, LONGEST_TICK_S)
             state.peers.ticked(now_s - self._ticked_at_s, state.now_s)
         self._ticked_at_s = now_s
-        if self._keeps and state.now_s > self._keeps_until_s:
-            self.is_undone |= self._keeps in self._parted_at_s
-            self._keeps = self._keeps if self.is_undone else ""
         self._judge_disk()
         self._note_needed_peers()
         if state.peers.judge(state.now_s):
@@ -257,9 +181,13 @@ class Engine:
             self._store_claims()
             self._merge.poll()
             for part in (self._elections, self._replication, self._repairs, self._losses, self._scrub):
-                if not (state.ledger.losses or (part is self._losses and self._merge.awaits_later_copies())):
+                if not (state.is_halted or (part is self._losses and not self._can_tell_losses())):
                     part.poll()
         state.outbox.wake()
+
+    def _can_tell_losses(self) -> bool:
+        """Not while this broker's real disk may come back, or one that it does not know may dial."""
+        return not (self._merge.is_provisional or self._merge.awaits_caller())
 
     def _note_needed_peers(self) -> None:
         state = self._state
@@ -293,7 +221,7 @@ class Engine:
     def flush(self) -> None:
         """Fires the events that are due, and sends what may be sent."""
         state = self._state
-        if self._halted != bool(state.ledger.losses):
+        if self._halted != state.is_halted:
             self._halted = not self._halted
             self._review_all()
         for replica in self._replication.drain():
@@ -313,7 +241,7 @@ class Engine:
         if self._state.outbox.can_wait and self._writing_since_s == self._state.now_s:
             return None
         # On a slow disk, a commit for claims would hold up the next vote until its election is over.
-        batch = self._state.outbox.take_batch(for_claims_alone=not self._state.peers.slow)
+        batch = self._state.outbox.take_batch(not self._state.peers.slow, not self._merge.has_voice)
         if batch is not None:
             self._writing_since_s, self._was_slow = self._state.now_s, self._state.peers.slow
         return batch
@@ -327,12 +255,12 @@ class Engine:
 
     def note_own_commit(self) -> None:
         """The shell has made one for itself. Were it not claimed, the loss of as many would not show."""
-        self._state.peers.note_commit(is_claimed=True)
+        self._state.peers.note_commit(is_claimed=self._merge.has_voice)
 
     def written(self) -> None:
         state = self._state
         batch = state.outbox.written()
-        state.peers.note_commit(is_claimed=not state.outbox.writes_only_claims)
+        state.peers.note_commit(is_claimed=not (state.outbox.writes_only_claims or batch.is_provisional))
         for change in batch.changes:
             replica = state.replicas.get(change.log)
             if replica and isinstance(change, Put):
@@ -377,14 +305,14 @@ class Engine:
                 self.delete(message.log)
             case _ if self._state.is_deleted(message.log):
                 self._state.outbox.send(peer, m.Gone(message.log))
+            case m.Search() if self._merge.is_provisional:
+                pass  # its real disk may have the record
             case m.Search():
                 self._losses.on_search(peer, message)
             case m.NotFound():
                 self._losses.on_not_found(peer, message)
-            case _ if self._state.ledger.losses or (self._state.peers.full and message.log != DIRECTORY):
+            case _ if self._state.is_halted or (self._state.peers.full and message.log != DIRECTORY):
                 pass
-            case m.Canvass() if self._is_stranger_to(message):
-                self._elections.abstain(peer, message)
             case _:
                 if isinstance(message, m.Append | m.Canvass):
                     if not self._merge.recovered(message.members):
@@ -393,9 +321,6 @@ class Engine:
                 if replica := self._state.replicas.get(message.log):
                     self._handle_for(peer, replica, message)
                     self._elections.review(replica)
-
-    def _is_stranger_to(self, canvass: m.Canvass) -> bool:
-        return canvass.log not in self._state.replicas and self._state.name not in canvass.members.everyone
 
     def _handle_for(self, peer: str, replica: Replica, message: m.AboutLog) -> None:
         match message:
@@ -413,7 +338,7 @@ class Engine:
             case m.Seek():
                 self._elections.on_seek(peer, replica)
             case m.Retire():
-                follow.on_retire(self._state, peer, replica, message)
+                follow.on_retire(replica, message)
             case m.Fetch():
                 self._repairs.on_fetch(peer, replica, message)
             case m.Mend():
@@ -456,54 +381,6 @@ class Engine:
                 self._elections.review(replica)
             else:
                 self._elections.doubt(replica)
-
-    def _accept_losses(self, accepted: int, is_old: bool = False) -> None:
-        """All merge again, since a better disk may have been put in while the logs were halted.
-
-        An acceptance `is_old` if this broker had heard of it before it lost its disk. It lifts no later halt.
-        """
-        ledger = self._state.ledger
-        # A backup may hold the very losses that were accepted. A forgetful broker's merge finds any others.
-        doubtful = self._losses_at_start if ledger.forgetful else ()
-        standing = [evidence for evidence in ledger.losses if is_old and evidence not in doubtful]
-        may_give_way = any(replica.head.in_doubt for replica in self._state.replicas.values())
-        ledger.hears_all |= bool(ledger.losses) or may_give_way
-        self._state.peers.claims.forget()
-        if not is_old:
-            self._merge.excuse_losses()
-        self._losses.accept(accepted)
-        for evidence in standing:
-            self._state.note_loss(evidence)
-        self._merge.begin_life(ledger.lives[self._state.name])
-
-    def _learn_eras(self, envelope: m.Envelope) -> None:
-        """A sender that has missed one of the overrides known here numbers its eras in another way."""
-        ledger, known = self._state.ledger, self._state.overrides
-        if envelope.accepted >= ledger.accepted and {*ledger.written_off} <= {*envelope.written_off}:
-            ledger.harmless_eras += tuple(each for each in envelope.harmless_eras if each > known)
-            ledger.sparing_eras += tuple(each for each in envelope.sparing_eras if each > known)
-
-    def _write_off(
-        self,
-        names: Iterable[str],
-        implied: Iterable[str],
-        dispensable: Iterable[str] = (),
-        spared: Spared | None = None,
-    ) -> None:
-        ledger = self._state.ledger
-        written_off = tuple(sorted({*ledger.written_off, *names}))
-        if written_off != ledger.written_off:
-            ledger.dispensable += tuple(sorted(set(dispensable) - set(ledger.written_off)))
-            ledger.implied += tuple(sorted(set(implied) - set(ledger.written_off)))
-            ledger.written_off, ledger.spared = written_off, spared
-            self._state.outbox.store_ledger(ledger)
-            for name in written_off:
-                self._void(name)
-            # The new era must begin now, or it would excuse a later loss.
-            for replica in list(self._state.active.values()):
-                if replica.members and self._state.overridden(replica.members):
-                    self._replication.step_down(replica)
-            self._review_all()
 
     def _review_all(self) -> None:
         state = self._state

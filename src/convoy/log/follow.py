@@ -2,7 +2,7 @@
 
 from convoy.log.election import Elections
 from convoy.log.messages import Ack, Append, Retire, Summary
-from convoy.log.model import Position
+from convoy.log.model import Position, era
 from convoy.log.replica import Replica
 from convoy.log.state import LogState
 
@@ -29,13 +29,13 @@ def _take(state: LogState, replica: Replica, append: Append) -> bool:
             continue
         if record.index <= head.saved:
             last_saved = replica.position_at(head.saved)
-            if last_saved >= state.given_up_before(replica.log, append.epoch):
+            if era(last_saved[0]) >= era(append.epoch):
                 state.note_missing(replica.log, last_saved)
                 return False
             replica.give_up(record.index)
         elif record.index <= head.length:
             replica.cut(record.index)
-        replica.append(record, state.ledger.unvouched)
+        replica.append(record)
     state.mark_saved(replica, min(append.saved, append.after[1] + len(append.records)))
     return True
 
@@ -48,16 +48,14 @@ def _agreed_at_most(replica: Replica, refused: Position) -> int:
     return max(before_epoch, head.saved) if head.saved < index else before_epoch
 
 
-def on_retire(state: LogState, peer: str, replica: Replica, retire: Retire) -> None:
+def on_retire(replica: Replica, retire: Retire) -> None:
     """Frees the records. The head stays, to refuse candidates that have not heard of the change."""
     head = replica.head
-    if state.needs_rescue(replica) and peer not in retire.members.now:
-        return  # the members that it has heard of may be lost, and this the last copy
     if replica.lead is None and retire.position >= max(replica.position, head.known):
         replica.give_up(1)
         replica.involve(retire.members.now)
         head.members, head.known, head.successors = (), retire.position, retire.members
-        replica.master, replica.ballot, replica.wanted, replica.orphaned = None, None, False, False
+        replica.master, replica.ballot, replica.wanted = None, None, False
 
 
 def adopt(elections: Elections, replica: Replica, summary: Summary) -> None:
@@ -69,6 +67,6 @@ def adopt(elections: Elections, replica: Replica, summary: Summary) -> None:
         head.floor, head.successors = summary.floor, None
         replica.store()
     if summary.known > replica.known:
-        head.known, head.waived, head.successors = summary.known, summary.waived, None
+        head.known, head.successors = summary.known, None
         replica.store()
     elections.review(replica)

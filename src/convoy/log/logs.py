@@ -4,24 +4,19 @@ from collections.abc import Callable, Iterable, Sequence
 from itertools import islice
 from typing import NamedTuple
 
-from msgspec import structs
-
 from convoy.errors import Refused, Unavailable
-from convoy.log import forks, generations
 from convoy.log.engine import Engine
 from convoy.log.model import (
     DIRECTORY,
+    ERA_EPOCHS,
     FIRST_USER_KIND,
     MAX_RECORD_BYTES,
-    Generation,
+    START,
     Head,
-    Lineage,
     Members,
-    Origin,
+    Past,
     Position,
     Record,
-    Spared,
-    era,
     family,
 )
 from convoy.log.peers import REST_S
@@ -33,7 +28,6 @@ __all__ = ["Copy", "Events", "Logs"]
 
 _WISH_S = 1.0  # a wish for other members lapses unless it is repeated
 _FOLDS = 2000  # at a time
-_MOST_SPARED = 1000  # logs that the ledger names; a restore shows by any one of them
 
 
 class Copy(NamedTuple):
@@ -43,7 +37,13 @@ class Copy(NamedTuple):
     has_records: bool = False  # its job or its end
     sound: bool = False  # it is a member, no change is under way, and it is not known to lack anything
     deleted: bool = False
-    is_known: bool = False  # it has heard of the log, though it may hold nothing of it
+    sets: tuple[tuple[str, ...], ...] = ()  # as `Logs.member_sets`
+    position: Position = START  # of its last record
+    saved: Position = START  # of the last that it knows to be saved
+    owed: Position = START  # it gives no sure vote to a copy that has less
+    has_saved_job: bool = False
+    has_ended: bool = False  # its end is saved
+    has_forgotten: bool = False  # its disk was empty or old, and it has no vote in this log yet
 
 
 class Logs(Engine):
@@ -116,9 +116,7 @@ class Logs(Engine):
     def ended(self, log: str) -> bool:
         """Whether the END record is saved and can be read here."""
         replica = self._held(log)
-        if replica is None or (self._missed_write_off and (replica.behind or not self._merge.has_listened())):
-            return False
-        return 0 < replica.head.end <= replica.readable
+        return replica is not None and 0 < replica.head.end <= replica.readable
 
     def holds(self, log: str) -> bool:
         return self._held(log) is not None
@@ -174,13 +172,10 @@ class Logs(Engine):
                 return []
         elif replica.master is not None or self._elections.is_hopeful(replica):
             return []
-        unsure = not (replica.members and self._merge.recovered(replica.members)) or replica.behind
-        unsure = unsure and state.overridden(Members(replica.head.involved))
-        is_unfounded = log == DIRECTORY and not replica.head.length and not replica.behind
-        if unsure or is_unfounded or state.needs_rescue(replica) or state.ledger.hears_all:
-            return sorted(state.rescuers(replica) - present)
+        if log == DIRECTORY and not replica.head.length and not replica.behind:  # it is yet to be founded
+            return sorted(state.all_peers(replica.head.involved) - present)
         names = replica.members.everyone if replica.members else replica.head.involved
-        return sorted(name for name in state.survivors(names) if name not in present)
+        return sorted(name for name in names if name not in present)
 
     def alive(self) -> set[str]:
         """The brokers that can serve, with this one unless its disk fails."""
@@ -245,7 +240,7 @@ class Logs(Engine):
             return []
         if replica.settled_members:
             return sorted(self._replication.obstacles(replica, tuple(members)))
-        newcomers = set(state.survivors(replica.members.newcomers)).intersection(members)
+        newcomers = set(replica.members.newcomers).intersection(members)
         return sorted(newcomers - state.present(replica))
 
     def could_begin(self, members: Sequence[str]) -> bool:
@@ -257,11 +252,23 @@ class Logs(Engine):
     def copy_of(self, log: str) -> Copy:
         state, replica = self._state, self._held(log)
         if state.is_deleted(log) or replica is None:
-            return Copy(deleted=state.is_deleted(log), is_known=log in state.replicas)
+            return Copy(deleted=state.is_deleted(log), has_forgotten=state.ledger.forgetful)
         members = replica.members.everyone if replica.members else ()
         settled = state.name in members and replica.settled_members is not None
         has_records = self.ended(log) or bool(state.reader.find_last(log, Kind.JOB, replica.head.length))
-        return Copy(members, has_records, has_records and settled and not replica.behind, is_known=True)
+        has_vote = not state.ledger.forgetful or (replica.members and self._merge.recovered(replica.members))
+        return Copy(
+            members,
+            has_records,
+            sound=has_records and settled and not replica.behind,
+            sets=self.member_sets(log),
+            position=replica.position,
+            saved=self.saved_position(log),
+            owed=max(replica.head.floor, replica.head.known),
+            has_saved_job=bool(self.last_index(log, Kind.JOB)),
+            has_ended=self.ended(log),
+            has_forgotten=not has_vote,
+        )
 
     def fold_deletions(self, is_gone: Callable[[str], bool]) -> None:
         """Keeps one mark in place of many, for each family that has been deleted as a whole."""
@@ -273,102 +280,61 @@ class Logs(Engine):
             state.outbox.store(family(log), Head(involved=involved, deleted=True))
             state.outbox.store(log, None)
 
-    def revive(self, log: str) -> None:
-        """Of a log that an override has left on no broker. Once all confirm that, it begins empty here."""
-        if not self._state.is_deleted(log):
-            replica = self._state.replica(log)
-            replica.orphaned, replica.head.successors = True, None
-            replica.store()
-            self._elections.review(replica)
+    def rebuild(self, log: str, number: int) -> None:
+        """Makes this broker the only member of a run's log, with just the records that it knows to be saved.
 
-    def absent(self) -> set[str]:
-        """The brokers that are down, and neither removed nor written off."""
-        return self._state.all_peers() - self._state.peers.alive
+        Call it on one broker alone, once the log's lost members are shut out for good. `number` must be
+        higher than at any earlier rebuilding of the log. Repeating a call does nothing.
+        """
+        state = self._state
+        epoch = (state.ledger.past.overrides + number) * ERA_EPOCHS
+        if log == DIRECTORY or state.is_deleted(log) or state.replica(log).head.promised >= epoch:
+            return
+        replica = state.replicas[log]
+        self._elections.promise(replica, epoch)
+        replica.cut(replica.head.saved + 1)
+        replica.head.floor = replica.head.known = START
+        self._replication.take_over(replica, epoch, Members((state.name,)))
+        self._elections.review(replica)
 
     @property
     def lives(self) -> dict[str, int]:
         """These change whenever any broker starts with a disk that may be old or empty."""
         return self._state.ledger.lives
 
-    def known_brokers(self) -> set[str]:
-        """All that a log may be waiting for, whether or not the directory lists them."""
-        return {*self._state.ledger.lives, *self._state.removed, *self._state.all_peers()}
+    def was_rebuilt(self, log: str) -> bool:
+        """Of a log that this broker leads."""
+        return self._state.was_rebuilt(self._state.replicas[log])
+
+    overrides = 0
 
     def unended(self) -> list[str]:
         """The logs held here that do not rest."""
         return list(self._state.active)
 
-    def at_risk(self, lost: Iterable[str]) -> list[str]:
-        """The logs held here that may lose saved records if these brokers are written off."""
-        gone, risks = {*lost, *self._state.ledger.written_off}, []
-        for log, replica in self._state.active.items():
-            members = replica.members or Members(replica.head.involved)
-            doubted = replica.behind or not self._merge.recovered(members)
-            lost_most = any(2 * len(gone.intersection(names)) > len(names) for names in members.sets)
-            if lost_most or (doubted and gone.intersection(members.everyone)):
-                risks.append(log)
-        return risks
-
-    def override(
-        self,
-        lost: Iterable[str],
-        risks_nothing: bool = False,
-        spared: Iterable[str] = (),
-        entropy: bytes = b"",
-    ) -> None:
-        """Writes brokers off for good, so that no log waits for them. The other brokers learn it from us.
-
-        No broker has found the `spared` logs to be at risk, so what they lack afterwards is still a loss.
-        Unless the directory is among those, a generation begins, as in `accept_losses`.
-        """
-        lost = set(lost)
-        if living := sorted(lost & (self._state.peers.alive | {self._state.name})):
-            raise Refused(f"{living[0]} is alive; only a broker that is gone for good can be written off")
-        ledger, implied = self._state.ledger, self._removed() - lost
-        lost |= implied
-        kept = sorted(spared, key=lambda log: (log != DIRECTORY, log))[:_MOST_SPARED]
-        waivers = {log: self.waivers_of(log) for log in kept}
-        after = Spared(tuple(sorted(lost.union(ledger.written_off))), ledger.accepted, waivers)
-        eras = tuple(range(self.overrides + 1, ledger.accepted + len(after.written_off) + 1))
-        ledger.harmless_eras += eras if risks_nothing else ()
-        ledger.sparing_eras += eras if DIRECTORY in waivers else ()
-        self._write_off(lost, implied, lost if risks_nothing else (), after)
-        if eras and not (risks_nothing or DIRECTORY in waivers):
-            self._begin_generation(entropy)
-
-    def _removed(self) -> frozenset[str]:
-        """Every override writes these off too, as the best copy that is left may be one that names them."""
-        return self._state.removed - self._state.peers.alive
-
     @property
-    def overrides(self) -> int:
-        """How many there have been. What was saved before the last may have been given up."""
-        return self._state.overrides
-
-    @property
-    def waivers(self) -> int:
-        """The overrides, less those that put no log at risk, and so excuse no loss."""
-        return self.overrides - len(self._state.ledger.dispensable)
-
-    def waivers_of(self, log: str) -> int:
-        """How many there had been after the last that may have cost this log records."""
-        ledger, spared = self._state.ledger, self._state.ledger.spared
-        if spared and (spared.written_off, spared.accepted) == (ledger.written_off, ledger.accepted):
-            return spared.waivers.get(log, self.waivers)
-        return self.waivers
-
-    @property
-    def overrides_are_stored(self) -> bool:
-        return self._state.outbox.ledger_is_on_disk
-
-    def was_overridden(self, log: str) -> bool:
-        """Of a log that this broker leads: whether an operator has accepted that it may lack records."""
-        return era(self._state.replicas[log].head.promised) > 0
+    def past(self) -> Past:
+        return self._state.ledger.past
 
     @property
     def losses(self) -> tuple[str, ...]:
-        """What shows that saved records are gone. While there is any, no log has a master."""
-        return self._state.ledger.losses
+        """What shows that saved records may be gone, if that has halted this broker or the directory."""
+        state = self._state
+        if own := state.ledger.losses or state.peers.forgotten or state.peers.unfound:
+            return own
+        members = self.members(DIRECTORY)
+        halted = [evidence for name in members if (evidence := state.peers.suspected_by(name))]
+        return halted[0] if 2 * len(halted) > len(members) else ()
+
+    @property
+    def is_loss_proven(self) -> bool:
+        """Whether the halt is for good. Any other ends when the brokers' real disks are back."""
+        return bool(self._state.ledger.losses)
+
+    def vouch(self) -> None:
+        """Takes an operator's word that this disk is current, so that no log waits for a dead member's."""
+        self._merge.vouch()
+        self._review_all()
 
     @property
     def is_unvouched(self) -> bool:
@@ -379,70 +345,11 @@ class Logs(Engine):
         if self._state.ledger.unvouched:
             self._state.ledger.unvouched = False
             self._state.outbox.store_ledger(self._state.ledger)
-            if not (self._state.ledger.hears_all or self.losses):  # or else when the merge after a halt ends
-                forks.settle(self._state)
 
-    @property
-    def homes(self) -> dict[str, tuple[str, float]]:
-        """As last given to `note_homes`. The logs only store them."""
-        return self._state.ledger.homes
-
-    def note_homes(self, homes: dict[str, tuple[str, float]]) -> None:
-        self._state.ledger.homes = homes
-        self._state.outbox.store_ledger(self._state.ledger)
-
-    def history(self, log: str) -> forks.History:
-        replica = self._state.replicas.get(log)
-        return forks.history(self._state, replica) if replica else forks.History()
-
-    def note_loss(self, evidence: str) -> None:
-        self._state.note_loss(evidence)
-
-    @property
-    def is_counting_losses(self) -> bool:
-        """While this holds, a loss that is accepted may be found again, and halt the logs again."""
-        return self._merge.anyone_forgetful()
-
-    def accept_losses(self, entropy: bytes = b"") -> None:
-        """An override that names no broker, and begins a generation. The other brokers learn it from us.
-
-        Give fresh `entropy`, since a machine that is restored with its memory repeats this seed's numbers.
-        """
-        self._write_off(self._removed(), implied=self._removed())
-        forgotten = max(self.lineage.highest - self.overrides, 0)
-        self._accept_losses(self._state.ledger.accepted + forgotten + 1)
-        self._begin_generation(entropy)
-
-    def _begin_generation(self, entropy: bytes) -> None:
-        before = self.lineage
-        new = Generation(max(before.highest + 1, self.overrides), self._state.random.randbytes(8) + entropy)
-        self._set_lineage(Lineage((*before.generations, new), before.closed, new.number))
-
-    @property
-    def lineage(self) -> Lineage:
-        return self._state.ledger.lineage
-
-    @property
-    def open_generation(self) -> Generation | None:
-        return self.lineage.current if self.lineage.closed < len(self.lineage.generations) else None
-
-    def origins(self, peers: Iterable[str]) -> dict[str, Origin]:
-        """Of those that have been heard, and of this broker."""
-        heard = {name: self._origins[name] for name in peers if name in self._origins}
-        return heard | {self._state.name: self.origin}
-
-    def have_joined(self, brokers: Iterable[str]) -> bool:
-        """Whether they all have the present generation on their disks."""
-        origins = self._origins | {self._state.name: self.origin}
-        return all(
-            (each := origins.get(name)) and each.is_stored and each.lineage.current == self.lineage.current
-            for name in brokers
-        )
-
-    def close_generation(self, generation: Generation | None) -> None:
-        """Every broker has joined this one and said what it holds. The others learn that from us."""
-        if generation and generation == self.open_generation:
-            self._set_lineage(structs.replace(self.lineage, closed=len(self.lineage.generations)))
+    def note_loss(self, evidence: str, members: Sequence[str] = ()) -> None:
+        """Halts every broker for good, unless the loss is among `members` that are not the directory's."""
+        if self._state.shares_directorys_fate(members):
+            self._state.note_loss(evidence)
 
     def saved_position(self, log: str) -> Position:
         """Of the last record that can be read here."""
@@ -458,26 +365,13 @@ class Logs(Engine):
         replica = self._held(log)
         return replica is not None and replica.position_at(replica.readable) < replica.head.known
 
-    def was_saved(self, log: str, position: Position, overrides: int) -> None:
-        """Takes proof, from outside the brokers, that a record was saved after so many overrides."""
-        self._set_lineage(generations.heard_of(self.lineage, overrides))
-        if overrides >= self.overrides and (replica := self._held(log)):
+    def was_saved(self, log: str, position: Position) -> None:
+        """Takes proof, from outside the brokers, that a record was saved."""
+        if replica := self._held(log):
             self._losses.was_saved(replica, position)
 
-    def was_kept(self, log: str, position: Position) -> bool:
-        """Of a saved record that no override has given up, whatever era has begun since.
-
-        False while this broker cannot tell. It notes a loss if the log has gone on without the record.
-        """
-        if not self.lacks(log, position):
-            return True
-        if position < self.saved_position(log):
-            self._state.note_missing(log, position)
-        return False
-
-    def was_replaced(self, log: str, position: Position, overrides: int) -> None:
+    def was_replaced(self, log: str, position: Position) -> None:
         """Takes proof that another record was once saved at a position that is saved here."""
-        self._set_lineage(generations.heard_of(self.lineage, overrides))
         self._state.note_missing(log, position)
 
     def saved_record(self, log: str, position: Position) -> Record | None:
@@ -489,13 +383,6 @@ class Logs(Engine):
     def scrub_counts(self) -> tuple[int, int]:
         """The passes over all records since the start, and the records that are waiting for repair."""
         return self._scrub.passes, len(self._repairs.damaged)
-
-    def written_off(self) -> frozenset[str]:
-        return frozenset(self._state.ledger.written_off)
-
-    def barred(self) -> frozenset[str]:
-        """The written-off that an operator named. A restore may undo the others' removal."""
-        return self.written_off().difference(self._state.ledger.implied)
 
     def _held(self, log: str) -> Replica | None:
         replica = self._state.replicas.get(log)

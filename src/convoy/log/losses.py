@@ -1,17 +1,17 @@
-"""Noticing that saved records are gone from every broker, which the protocol alone would paper over.
+"""Records that are known to have been saved, and that the brokers may lack.
 
-Whoever finds such a loss notes it in its ledger, and every envelope passes it on. No log then elects or
-saves, so no copy is overwritten, until an operator accepts the loss. Merge and follow find some kinds too.
+A log has no master on a broker that lacks such a record. If no other broker has it either, the operator is
+told. That ends when a broker turns up that has it. Only a log that has gone on without it is lost for good.
 """
 
 from dataclasses import dataclass
 
 from convoy.log.election import Elections
 from convoy.log.messages import NotFound, Search
-from convoy.log.model import DIRECTORY, START, Members, Position, era
+from convoy.log.model import DIRECTORY, Position
 from convoy.log.replica import Replica
 from convoy.log.replication import Replication
-from convoy.log.state import LogState
+from convoy.log.state import MOST_LOSSES, LogState, missing
 
 SEARCH_AGAIN_S = 1.0
 _PATIENT_TRIES = 3  # by then, a member that held the record would have been elected
@@ -25,7 +25,6 @@ class _Search:
     serial: int
     awaited: set[str]
     lacking: set[str]
-    best: Position = START
 
 
 class Losses:
@@ -36,6 +35,7 @@ class Losses:
         self._elections = elections
         self._replication = replication
         self._searches: dict[str, _Search] = {}
+        self._unfound: dict[str, Position] = {}  # by log: a record that every broker has said it lacks
         self._serial = 0
         self._search_at_s = 0.0
 
@@ -46,7 +46,7 @@ class Losses:
         if position < replica.position_at(replica.head.saved):
             self._state.check_kept(replica, position)
         elif position > replica.head.known:
-            replica.head.known, replica.head.waived = position, False
+            replica.head.known = position
             replica.store()
             self._elections.promise(replica, position[0])
             if position > replica.position:
@@ -56,6 +56,8 @@ class Losses:
     def poll(self) -> None:
         """Asks for saved records that have kept a log from electing a master."""
         state = self._state
+        if self._unfound:
+            self._report()
         if state.now_s < self._search_at_s:
             return
         self._search_at_s = state.now_s + SEARCH_AGAIN_S
@@ -71,34 +73,21 @@ class Losses:
         replica = self._state.replicas.get(search.log)
         if replica is None or replica.position < search.position:
             self._state.outbox.send(peer, self._not_found(search.log, search.serial))
-            if replica and self._should_join_rescue(replica, search.position):
-                self.was_saved(replica, search.position)
+            if replica and replica.head.successors is None:
+                self.was_saved(replica, search.position)  # or those that lack it could elect each other
         elif replica.tries >= _PATIENT_TRIES:
             replica.sought = True
-
-    def _should_join_rescue(self, replica: Replica, missing: Position) -> bool:
-        """No merge tells a follower of the directory what it lacks, yet its copy may be the best one left.
-
-        Once it knows, it needs a rescue as the members do. It then stands, and wins only by every vote.
-        """
-        state, involved = self._state, replica.head.involved
-        follows = replica.log == DIRECTORY and state.name not in involved
-        stuck = replica.tries >= _PATIENT_TRIES and not state.ledger.hears_all
-        given_up = state.overridden(Members(involved)) and era(missing[0]) < state.overrides
-        return follows and stuck and given_up
 
     def _not_found(self, log: str, serial: int) -> NotFound:
         """It names those who may hold more: members, former members that are still brokers, and followers."""
         state, replica = self._state, self._state.replicas.get(log)
         if replica is None:
-            return NotFound(log, serial, START, [])
+            return NotFound(log, serial, [])
         members = replica.head.successors or replica.members
         others = {*(members.everyone if members else ()), *state.peers.names} & {*replica.head.involved}
         if log == DIRECTORY:
             others |= state.peers.alive
-        if state.overridden(Members(replica.head.involved)):
-            others |= state.all_peers()  # only the written-off may have known where the log went
-        return NotFound(log, serial, replica.position_at(replica.head.saved), sorted(others))
+        return NotFound(log, serial, sorted(others))
 
     def on_not_found(self, peer: str, answer: NotFound) -> None:
         state, search = self._state, self._searches.get(answer.log)
@@ -106,41 +95,25 @@ class Losses:
             return
         search.lacking.add(peer)
         search.awaited.discard(peer)
-        search.best = max(search.best, answer.saved)
-        for name in state.survivors(tuple(answer.others)):
+        for name in answer.others:
             if name not in search.lacking | search.awaited:
                 search.awaited.add(name)
                 state.outbox.send(name, Search(answer.log, search.serial, search.position))
         replica = state.active.get(answer.log)
         if search.awaited or replica is None or replica.head.known != search.position:
             return
-        if state.needs_rescue(replica):
-            return  # it goes on from the best copy; the search was only to make a holder stand
-        if era(replica.position[0]) > era(search.position[0]):
-            return  # it has gone on since the search began, by an override that gave this record up
-        if replica.head.waived:
-            replica.head.known = search.best
-            replica.store()
-            self._elections.hurry(replica)
-        else:
-            state.note_missing(answer.log, search.position)
+        if replica.position >= search.position:
+            return  # it has gone on since the search began
+        # The loss of any other run only stalls it, until an operator gives up its brokers.
+        members = replica.members.everyone if replica.members else ()
+        if answer.log == DIRECTORY or state.shares_directorys_fate(members):
+            self._unfound[answer.log] = search.position
+            self._report()
 
-    def accept(self, accepted: int) -> None:
-        """Lets every log go on from the best copy that is left, in a new era."""
-        state = self._state
-        state.ledger.accepted, state.ledger.losses = accepted, ()
-        state.outbox.store_ledger(state.ledger)
-        self._searches.clear()
-        for replica in list(state.replicas.values()):
-            self._replication.step_down(replica)
-            replica.master = replica.ballot = None
-            if state.ledger.unvouched:
-                replica.drop_idle_epochs()
-            if replica.head.in_doubt:  # it may yet give way, and then nobody must miss those records
-                replica.head.known, replica.head.waived = replica.known, True
-                replica.store()
-            if replica.position < replica.head.known:
-                # A former member asks again, or it would refuse all candidates for a log that was lost.
-                replica.head.waived, replica.head.successors = True, None
-                replica.store()
-            self._elections.review(replica)
+    def _report(self) -> None:
+        active = self._state.active
+        self._unfound = {
+            log: at for log, at in self._unfound.items() if log in active and active[log].position < at
+        }
+        first = sorted(self._unfound.items(), key=lambda each: (each[0] != DIRECTORY, each))[:MOST_LOSSES]
+        self._state.peers.unfound = tuple(missing(log, position) for log, position in first)

@@ -3,12 +3,13 @@
 A broker whose disk is not proven current starts a new life. It takes part in a log only once it has
 *recovered* for that log's member set, by merging what its peers know of all the logs that ever named it.
 The merge copies no records. It raises the promise, and sets a floor below which a vote is not sure.
-That is sound while the peers remember. So a majority that has forgotten at the same time counts as a loss.
+That is sound while the peers remember. So brokers that are a forgetful majority of some log count no
+answer, and take part in no log. That ends by itself if their real disks come back, or if a peer shows that
+the log had left them.
 """
 
 from collections.abc import Callable
 
-from convoy.log import forks
 from convoy.log.messages import Answer, Ask, Inquire, Ready, Summary
 from convoy.log.model import DIRECTORY, START, Members, Position
 from convoy.log.replica import Replica
@@ -19,7 +20,6 @@ ASK_SOON_S = 0.1
 LISTEN_S = 3.0  # by then every broker that is up has dialled one that has started
 _CALL_S = 2.0  # twice the longest pause between two tries to dial
 _NONCE_BITS = 32
-_CAME_BACK = " came back with empty or old data, and the others may lag"
 
 
 def _summary(replica: Replica) -> Summary:
@@ -32,7 +32,6 @@ def _summary(replica: Replica) -> Summary:
         head.involved,
         replica.members,
         head.length,
-        head.waived,
         position=replica.position,
     )
 
@@ -41,6 +40,9 @@ class Merge:
     """A broker's lives, and the member sets that the present one has recovered for."""
 
     def __init__(self, state: LogState, adopt: Callable[[Summary], None]) -> None:
+        # Its commits count only from when it may vote or acknowledge. Until then a better disk can take the
+        # place of this one, and must not look old.
+        self.has_voice = False
         self._state = state
         self._ledger = state.ledger
         self._adopt = adopt
@@ -50,9 +52,8 @@ class Merge:
         self._sets: set[frozenset[str]] = set()  # of members, as peers that have forgotten nothing show
         self._positions: dict[str, Position] = {}  # by log, the best that those peers show
         self._old_copies: dict[tuple[str, str], Summary] = {}  # by log and forgetful peer
-        # Losses that only such a copy shows, by its log and position. Only a later copy clears one.
-        self._suspected: set[tuple[str, Position, tuple[str, ...]]] = set()
-        self._accepted: set[str] = set()  # brokers whose loss was accepted while this one has been forgetful
+        self._lost: list[tuple[str, ...]] = []  # the forgetful majorities that it is part of
+        self._reborn: set[str] = set()  # those that have started on some disk since that was found
         self._wanted: dict[frozenset[str], None] = {}
         self._recovered: set[tuple[str, ...]] = set()
         self._ask_at_s: dict[str, float] = {}
@@ -88,11 +89,42 @@ class Merge:
         """Whether this broker may vote and acknowledge among these members."""
         for names in members.sets:
             if names not in self._recovered:
-                if self._state.name in names and not self._recovered_for(frozenset(names)):
-                    self._wanted[frozenset(names)] = None
-                    return False
+                if self._state.name in names:
+                    if self._holds_back(names) or not self._recovered_for(frozenset(names)):
+                        self._wanted[frozenset(names)] = None
+                        return False
+                    self._take_voice()
                 self._recovered.add(names)
         return True
+
+    def _take_voice(self) -> None:
+        if not self.has_voice:
+            self.has_voice = True
+            self._state.outbox.store_ledger(self._ledger)  # so its first word waits for a commit that counts
+
+    def _holds_back(self, names: tuple[str, ...]) -> bool:
+        """A broker that has forgotten waits until it knows whether most members of any log have."""
+        if not (self._ledger.forgetful and self._state.name in {*self._veterans, *self._ledger.veterans}):
+            return False
+        is_early = self._is_listening() and not self.covers(self._state.all_peers())
+        return bool(self._lost) or is_early or len(names) == 1
+
+    @property
+    def is_provisional(self) -> bool:
+        """Whether it has an empty or old disk, and has not voted or acknowledged since it started."""
+        return self._ledger.forgetful and not self.has_voice
+
+    def vouch(self) -> None:
+        """An operator says that this disk is current. That cannot hold for one that is proven not to be."""
+        state, ledger = self._state, self._ledger
+        if ledger.forgetful:
+            return
+        ledger.circles = [frozenset({*ledger.lives, *state.all_peers()})]
+        state.outbox.store_ledger(ledger)
+        for replica in () if ledger.is_refilling else state.active.values():
+            if replica.head.floor > replica.position:  # it has acknowledged no more than it holds
+                replica.head.floor = START
+                replica.store()
 
     def has_listened(self) -> bool:
         """Whether this life has merged from every broker that is up.
@@ -107,10 +139,6 @@ class Merge:
             self._listens_until_s = None
         return self._listens_until_s is None and not self.awaits_caller()
 
-    def awaits_later_copies(self) -> bool:
-        """Whether a broker that it has yet to hear may have the records that seem lost."""
-        return bool(self._suspected) or self.awaits_caller()
-
     def awaits_caller(self) -> bool:
         """An old disk does not name the brokers that were added later, so no merge waits for those."""
         return self._ledger.unvouched and self._state.now_s < self._call_due_s
@@ -124,19 +152,9 @@ class Merge:
         return self._listens_until_s is not None and self._state.now_s < self._listens_until_s
 
     def covers(self, names: frozenset[str] | set[str]) -> bool:
-        """Whether this life has merged from all of these brokers at once.
-
-        What a written-off or halted broker knew may now be known to any other, and so all stand in for it.
-        """
-        ledger, others = self._ledger, names - {self._state.name}
-        if not ledger.hears_all and self._in_a_circle(others):
-            return True
-        if ledger.hears_all or not others.isdisjoint(ledger.written_off):
-            return self._in_a_circle(self._state.all_peers().union(self._state.survivors(tuple(others))))
-        return False
-
-    def _in_a_circle(self, peers: frozenset[str] | set[str]) -> bool:
-        return not peers or any(peers <= circle for circle in self._ledger.circles)
+        """Whether this life has merged from all of these brokers at once."""
+        others = names - {self._state.name}
+        return not others or any(others <= circle for circle in self._ledger.circles)
 
     def unready(self, names: tuple[str, ...]) -> set[str]:
         """Those of the brokers that are not known to have recovered for this member set. It asks them."""
@@ -155,24 +173,18 @@ class Merge:
     def on_ready(self, peer: str, ready: Ready) -> None:
         self._ready.add((peer, ready.names))
 
-    def anyone_forgetful(self) -> bool:
-        """Whether a live broker with an old or empty disk has yet to finish its merge."""
-        ledger = self._ledger
-        return ledger.forgetful or any(
-            ledger.veterans.get(peer) != ledger.lives.get(peer) for peer in self._state.peers.alive
-        )
-
     def poll(self) -> None:
         state, ledger = self._state, self._ledger
-        if self._suspected and not self._is_listening():
-            for most in sorted({most for _, _, most in self._suspected}):
-                self._note_loss(list(most))
-            self._suspected.clear()
-        if ledger.hears_all and self.covers(set()):
-            ledger.hears_all = False
-            state.outbox.store_ledger(ledger)
-            if not ledger.losses:  # or else the next acceptance decides
-                forks.settle(state)
+        if ledger.forgetful and state.name in ledger.veterans and not self._lost:
+            # No answer shows a log that has no other member.
+            own = (each for each in state.active.values() if each.members == Members((state.name,)))
+            is_alone = any(not state.was_rebuilt(each) for each in own)
+            self._lost = [(state.name,)] if is_alone else []
+        # The brokers of one site hear each other first, and those of another may show a later copy.
+        state.peers.forgotten = tuple(
+            f"{' and '.join(most)} came back with empty or old data, and the others may lag"
+            for most in (() if self._is_listening() else self._lost)
+        )
         self._wanted = {names: None for names in self._wanted if not self._recovered_for(names)}
         covered = self.covers(state.peers.alive)
         if self._wanted or not covered:
@@ -181,10 +193,16 @@ class Merge:
             self._prune_at_s = state.now_s + ASK_AGAIN_S
             current = self._current_sets()
             self._wanted = {names: None for names in self._wanted if names in current}
-        if covered and not self._wanted:
+        if covered and not (self._wanted or self._lost):
             self._newer.clear()
+            if not (self.has_voice or ledger.forgetful) and self.has_listened():
+                self._take_voice()  # it may be a member of no log
             if ledger.forgetful and (ledger.circles or not state.peers.names) and self._is_informed():
-                self._stop_being_forgetful()
+                ledger.forgetful, ledger.is_refilling = False, True
+                state.outbox.store_ledger(ledger)
+        if ledger.is_refilling and not any(replica.behind for replica in state.active.values()):
+            ledger.is_refilling = False
+            state.outbox.store_ledger(ledger)
 
     def _is_informed(self) -> bool:
         """Whether it could have learnt of its logs. Brokers with empty disks tell each other of none."""
@@ -197,21 +215,14 @@ class Merge:
 
     def _ask(self, covered: bool) -> None:
         state = self._state
-        unheard = not covered or any(state.overridden(Members(tuple(names))) for names in self._wanted)
         for peer in state.peers.names:
             if peer not in state.peers.alive or state.now_s < self._ask_at_s.get(peer, 0.0):
                 continue
             answer = self._answers.get(peer)
             wanted = [names for names in self._wanted if peer in names and names not in (answer or ())]
-            if wanted or (answer is None and unheard):
-                state.outbox.send(peer, Ask(wanted, answer is not None, self._may_give_way()))
+            if wanted or (answer is None and not covered):
+                state.outbox.send(peer, Ask(wanted, answer is not None))
                 self._ask_at_s[peer] = state.now_s + ASK_AGAIN_S
-
-    def _may_give_way(self) -> list[str]:
-        """Only once a loss has been accepted, and before this broker takes part in any log again."""
-        if not self._ledger.hears_all or self._ledger.losses:
-            return []
-        return [log for log, each in self._state.replicas.items() if each.head.in_doubt]
 
     def _current_sets(self) -> set[frozenset[str]]:
         """The member sets of the best copies heard of. An earlier one may name brokers that are long gone."""
@@ -235,12 +246,9 @@ class Merge:
             if peer in involved
         ]
         remembered = ledger.circles + ledger.quorums if ledger.forgetful else None
-        saved = {
-            log: forks.history(self._state, replicas[log]).saved for log in ask.in_doubt if log in replicas
-        }
         answer = Answer(
             ledger.lives, recovered_for, summaries, ledger.veterans, remembered,
-            self._state.peers.listed, self._state.removed, saved,
+            self._state.peers.listed, self._state.removed,
         )  # fmt: skip
         self._state.outbox.send(peer, answer)
 
@@ -249,12 +257,13 @@ class Merge:
         self._ask_at_s[peer] = self._state.now_s + ASK_SOON_S
         if answer.lives != self._ledger.lives:
             return False
-        if self._ledger.forgetful and not self._count_forgetful(peer, answer):
-            return False  # as if it were lost, so it is asked for again
+        if self._ledger.forgetful:
+            self._count_forgetful(peer, answer)
+        if self._lost:
+            self._ask_at_s[peer] = self._state.now_s + (ASK_SOON_S if self._is_listening() else ASK_AGAIN_S)
+            return False  # as if it had not come, so it is asked for again
         self._state.reported |= answer.brokers
         self._state.removed |= answer.removed
-        for log in self._may_give_way():
-            forks.give_way(self._state, self._state.replicas[log], answer.saved.get(log, START))
         for summary in answer.summaries:
             if not self.covers({peer, *summary.involved}):
                 self._adopt(summary)
@@ -262,7 +271,7 @@ class Merge:
                 self._newer[summary.log] = (summary.position, summary.members)
         self._answers.setdefault(peer, set()).update(answer.recovered_for)
         circle = frozenset(self._answers)
-        if not self._in_a_circle(circle):
+        if not self.covers(circle):
             self._ledger.circles = [old for old in self._ledger.circles if not old <= circle] + [circle]
             self._state.outbox.store_ledger(self._ledger)
         for members in dict.fromkeys(summary.members for summary in answer.summaries):
@@ -275,16 +284,18 @@ class Merge:
             self._ledger.veterans = self._ledger.veterans | {name: life}
             self._state.outbox.store_ledger(self._ledger)
 
-    def _count_forgetful(self, peer: str, answer: Answer) -> bool:
-        """Notes a loss for each set of members that has mostly forgotten. False if it cannot tell yet.
+    def _count_forgetful(self, peer: str, answer: Answer) -> None:
+        """Finds each set of members that has mostly forgotten.
 
-        A log may have left the members that an old or empty disk names. The brokers of one site hear each
-        other first, so their word counts only once the others have had time to show a later copy.
-        It then counts even if they have fallen silent.
+        A log may have left the members that an old or empty disk names. So those count only until a peer
+        shows a later copy.
         """
         lives = self._ledger.lives
         for veterans in (answer.veterans, self._ledger.veterans):
             self._veterans.update(name for name, life in veterans.items() if life != lives.get(name))
+        if peer in self._reborn:
+            self._reborn.remove(peer)
+            self._forgetful.pop(peer, None)
         if answer.remembered is not None:
             self._forgetful.setdefault(peer, answer.remembered)
         # Without records, a log's members are only its founders, and it may have moved on.
@@ -296,69 +307,33 @@ class Merge:
                     self._sets.update(map(frozenset, each.members.sets))
                 else:
                     self._old_copies[each.log, peer] = each
-        last_known = {
-            (each.log, each.position, frozenset(names))
+        old_sets = {
+            frozenset(names)
             for each in self._old_copies.values()
             if each.members and each.position >= self._positions.get(each.log, START)
             for names in each.members.sets
         }
-        old_sets = {names for _, _, names in last_known}
-        lost = {names: most for names in self._sets | old_sets if (most := self._forgetful_majority(names))}
-        self._suspected = {each for each in self._suspected if each[1] >= self._positions.get(each[0], START)}
-        if lost and self._is_listening() and self._sets.isdisjoint(lost):
-            self._suspected.update(
-                (log, position, tuple(lost[names])) for log, position, names in last_known if names in lost
-            )
-            return False
-        for most in sorted(lost.values()):
-            self._note_loss(most)
-        return True
+        self._lost = sorted({*map(self._forgetful_majority, self._sets | old_sets)} - {()})
 
-    def _forgetful_majority(self, names: frozenset[str]) -> list[str]:
+    def _forgetful_majority(self, names: frozenset[str]) -> tuple[str, ...]:
         """Or none. New brokers have empty disks too, so only those that held data before are counted."""
         if self._state.name not in names or self._recovered_for(names):
-            return []
+            return ()
         forgetful = {
             name
             for name, remembered in self._forgetful.items()
             if not any(names - {name} <= others for others in remembered)
         }
         lost = sorted(names & (forgetful | {self._state.name}) & self._veterans)
-        return lost if 2 * len(lost) > len(names) else []
-
-    def _note_loss(self, forgetful: list[str]) -> None:
-        if not self._accepted.issuperset(forgetful):
-            self._state.note_loss(" and ".join(forgetful) + _CAME_BACK)
-
-    def excuse_losses(self) -> None:
-        """They are being accepted. A merge that waited for a removed broker would find them again.
-
-        It may find those brokers in other member sets, too. One that is emptied anew notes that loss itself.
-        """
-        for evidence in self._ledger.losses if self._ledger.forgetful else ():
-            if evidence.endswith(_CAME_BACK):
-                self._accepted.update(evidence.removesuffix(_CAME_BACK).split(" and "))
-
-    def _stop_being_forgetful(self) -> None:
-        state, own = self._state, self._state.name
-        if own in self._ledger.veterans and any(r.members == Members((own,)) for r in state.active.values()):
-            self._note_loss([own])  # no answer shows a log that has no other member
-        self._ledger.forgetful = False
-        self._suspected = {each for each in self._suspected if not self._accepted.issuperset(each[2])}
-        self._accepted.clear()
-        state.outbox.store_ledger(self._ledger)
+        return tuple(lost) if 2 * len(lost) > len(names) else ()
 
     def _recovered_for(self, names: frozenset[str]) -> bool:
         ledger = self._ledger
-        if names in ledger.quorums:
+        if names in ledger.quorums or self.covers(names):
             return True
-        if not self.covers(names):
-            # So many recovered peers meet every majority that an earlier life of ours was part of.
-            recovered = sum(names in self._answers.get(peer, ()) for peer in names)
-            if ledger.hears_all or recovered < len(names) - len(names) // 2:
-                return False
-        elif names.isdisjoint(ledger.written_off):
-            return True  # otherwise it is noted, as a broker that is added later would undo the cover
+        # So many recovered peers meet every majority that an earlier life of ours was part of.
+        if sum(names in self._answers.get(peer, ()) for peer in names) < len(names) - len(names) // 2:
+            return False
         ledger.quorums.append(names)
         self._state.outbox.store_ledger(self._ledger)
         return True
@@ -366,11 +341,13 @@ class Merge:
     def _set_lives(self, newer: dict[str, int]) -> None:
         self._ledger.lives = self._ledger.lives | newer  # a new dict, since queued messages hold the old one
         self._answers.clear()
-        self._forgetful.clear()
-        self._veterans.clear()
-        self._sets.clear()
-        self._positions.clear()
-        self._old_copies.clear()
+        if (
+            self._lost
+        ):  # those brokers may fall silent, so what they have shown stands until they say otherwise
+            self._reborn.update(newer)
+        else:
+            for shown in self._forgetful, self._veterans, self._sets, self._positions, self._old_copies:
+                shown.clear()
         self._newer.clear()
         self._ready = {(peer, names) for peer, names in self._ready if peer not in newer}
         self._state.outbox.store_ledger(self._ledger)

@@ -4,7 +4,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from convoy.log.model import START, Counts, Members, Origin, Position, Record, Spared
+from convoy.log.model import START, Counts, Members, Origin, Position, Record
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):
@@ -111,7 +111,6 @@ class NotFound(AboutLog, frozen=True):
     """Answers a Search that it does, and names other brokers to ask."""
 
     serial: int
-    saved: Position  # the most that it has
     others: list[str]
 
 
@@ -120,7 +119,6 @@ class Ask(_Message, frozen=True):
 
     wanted: list[frozenset[str]]
     again: bool
-    in_doubt: list[str] = []  # after a halt: the logs that the sender has written to in doubt
 
 
 class Summary(Struct, frozen=True, array_like=True):
@@ -133,7 +131,6 @@ class Summary(Struct, frozen=True, array_like=True):
     involved: tuple[str, ...]
     members: Members | None
     length: int = 0
-    waived: bool = False
     deleted: bool = False
     position: Position = START
 
@@ -148,7 +145,6 @@ class Answer(_Message, frozen=True):
     remembered: list[frozenset[str]] | None  # from a forgetful sender: the only sets that it has merged for
     brokers: frozenset[str]  # these two are as in the sender's directory
     removed: frozenset[str]
-    saved: dict[str, Position] = {}  # of the logs `in_doubt`: the last record that was saved in no doubt
 
 
 class Inquire(_Message, frozen=True):
@@ -190,22 +186,16 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     serial: int  # counts this boot's envelopes to this peer, so that a loss shows
     hears: bool  # the sender hears the receiver, and is able to serve
     lives: dict[str, int]
-    written_off: tuple[str, ...]
     messages: list[Message]
     full: bool = False  # the sender serves the directory only
-    forgetful: bool = False  # these three are as in the sender's ledger
+    forgetful: bool = False  # these two are as in the sender's ledger
     losses: tuple[str, ...] = ()
-    accepted: int = 0
     commits: int = 0  # the sender's store has had at least so many
     your_commits: int = 0  # the most that the receiver has claimed, in the life that `lives` gives it
-    dispensable: tuple[str, ...] = ()  # as in the sender's ledger
     slow: bool = False  # the sender's disk has lately been slow
     claims: Counts = {}  # what the sender has heard of all brokers' commits
-    spared: Spared | None = None  # as in the sender's ledger, until the receiver has heard of that override
     origin: Origin = Origin()
-    implied: tuple[str, ...] = ()  # these three are as in the sender's ledger
-    harmless_eras: tuple[int, ...] = ()
-    sparing_eras: tuple[int, ...] = ()
+    suspected: tuple[str, ...] = ()  # losses that better disks may yet undo. The receiver does not keep them
     needs: bool = True  # the sender must learn quickly of the receiver's death
     rests: bool = False  # the receiver has said that it need not, so the next heartbeat is far off
 
@@ -217,7 +207,6 @@ class BriefEnvelope(Struct, frozen=True, array_like=True, tag="l"):
     commits: int
     your_commits: int
     messages: list[Message]
-    origin: Origin = Origin()  # it changes with every entry of the directory
 
 
 def payload_bytes(message: Message) -> int:

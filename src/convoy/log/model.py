@@ -1,4 +1,4 @@
-"""What a broker stores of its logs. These structs are on disk: add fields, but never change or remove one."""
+"""What a broker stores of its logs. These structs are on disk: never change what a field means."""
 
 from collections.abc import Iterator
 from enum import IntEnum
@@ -20,7 +20,7 @@ Counts = dict[str, dict[int, int]]
 """By broker and life, the most commits that were claimed."""
 
 ERA_EPOCHS = 1 << 32
-"""Each override begins an era of epochs. Only a master of a later era may undo a saved record."""
+"""A log that is rebuilt without its majority begins a later era of epochs, and may lack earlier records."""
 
 
 def family(log: str) -> str:
@@ -82,53 +82,31 @@ class Head(Struct, omit_defaults=True, gc=False):
     involved: tuple[str, ...] = ()  # every broker that was ever named as a member
     floor: Position = START  # this broker may once have acknowledged this much
     known: Position = START  # this much is saved, though perhaps not here
-    waived: bool = False  # an operator has accepted that no broker may hold `known`
     successors: Members | None = None  # set while this broker is removed and holds no records
     end: int = 0  # the index of the END record
     rest: int = 0  # the index of the last REST record
     deleted: bool = False
-    in_doubt: int = 0  # the first record that was appended since the ledger has been `unvouched`
 
 
-class Spared(Struct, frozen=True):
-    """Unended logs that an override put at no risk. It says nothing once there has been another override."""
+class Past(Struct, frozen=True, array_like=True, order=True):
+    """The overrides that a cluster had under releases up to 0.6.0. There can be no more."""
 
-    written_off: tuple[str, ...]  # these two are as the override left the ledger
-    accepted: int
-    waivers: dict[str, int]  # by log: how many there had been after the last that did put it at risk
-
-
-class Generation(Struct, frozen=True, array_like=True, order=True):
-    """One stretch of a cluster's history. See `generations`."""
-
-    number: int = 0  # above that of any earlier one that was known of, in whichever history
-    nonce: bytes = b""  # random, so that no two histories share a generation
-
-
-class Lineage(Struct, frozen=True, array_like=True):
-    """The generations that a store has been through, after the first."""
-
-    generations: tuple[Generation, ...] = ()
-    closed: int = 0  # the first so many take in no more stores
-    highest: int = 0  # the next must have a higher number
-
-    @property
-    def current(self) -> Generation:
-        return self.generations[-1] if self.generations else Generation()
+    overrides: int = 0
+    waivers: int = 0  # how many of those gave up data
+    generation: tuple[int, bytes] = (0, b"")  # a store with another is from a time that they undid
+    written_off: tuple[str, ...] = ()
 
 
 class Origin(Struct, frozen=True, array_like=True):
-    """What a broker says of its store before anything else that it says is heeded."""
+    """Which cluster's history a store holds. A broker says this before anything else is heeded."""
 
-    lineage: Lineage = Lineage()
-    is_blank: bool = False  # it began empty, and has heard only from others that did
-    is_serving: bool = False  # it was vouched for, and hears most of its directory's members
-    is_stored: bool = False  # that lineage is on its disk
-    is_vouched: bool = False  # since it last started without a witness
     founding: int = 0  # the epoch of the directory's first record, once that is saved
-    entries: int = 0  # the directory's saved records
-    keeps: str = ""  # an operator has just chosen this broker's history over those that have parted from it
-    is_unused: bool = False  # it holds nothing that came from a client or a host, saved or not
+    past: Past = Past()
+
+    def is_foreign(self, other: "Origin") -> bool:
+        """Whether the two stores must never be merged. One without a directory fits any."""
+        is_same = (self.founding, self.past.generation) == (other.founding, other.past.generation)
+        return bool(self.founding and other.founding) and not is_same
 
 
 class Ledger(Struct):
@@ -137,23 +115,12 @@ class Ledger(Struct):
     lives: dict[str, int] = {}  # the newest incarnation known of each broker
     circles: list[frozenset[str]] = []  # this life has merged for every member set inside one of these
     quorums: list[frozenset[str]] = []  # and for exactly these
-    written_off: tuple[str, ...] = ()
     forgetful: bool = False  # its disk was found empty or old, and it has not yet merged for every log
-    homes: dict[str, tuple[str, float]] = {}  # where each broker was last heard, and since what Unix time
+    is_refilling: bool = False  # it has forgotten records, and does not hold them all again yet
     veterans: dict[str, int] = {}  # the last life in which each broker is known to have kept what it was sent
-    losses: tuple[str, ...] = ()  # what shows that saved records are gone, in words for an operator
-    accepted: int = 0  # how often an operator has accepted such losses
+    losses: tuple[str, ...] = ()  # what proves that saved records are gone, in words for an operator
     unvouched: bool = False  # it started without a witness, and nobody has vouched for its cluster since
-    hears_all: bool = False  # it was halted, and takes part in no log until it has merged from every broker
-    dispensable: tuple[str, ...] = ()  # those of `written_off` whose going put no log at risk
-    spared: Spared | None = None
-    harmless_eras: tuple[int, ...] = ()  # known to have been begun by writing off dispensable brokers
-    sparing_eras: tuple[int, ...] = ()  # or by a write-off that put the directory at no risk
-    settled: int = 0  # these two are from 0.5.0, and only `generations.migrate` reads them
-    predates_override: bool = False
-    lineage: Lineage = Lineage()
-    is_new: bool = False  # it began empty, and has heard only from blank stores
-    implied: tuple[str, ...] = ()  # those of `written_off` that no operator named, as they had been removed
+    past: Past = Past()
     claims: Counts = {}  # what it has heard of the others' commits
     # Its lives since a disk was last in question, with the commits of each that ended without a witness.
     own_lives: dict[int, int | None] = {}
@@ -179,6 +146,9 @@ class Batch(Struct, frozen=True):
     changes: list[Put | Cut]
     heads: dict[str, bytes]  # an empty one is to be removed
     ledger: bytes | None
+    # The store may be empty or old, and nothing was acknowledged from it yet. So this commit must not count
+    # against a store that it has replaced, which may still come back.
+    is_provisional: bool = False
 
 
 class Stored(Struct, frozen=True):
@@ -189,7 +159,6 @@ class Stored(Struct, frozen=True):
     current: bool = False  # a witness proves that nothing was acknowledged which this store lacks
     outdated: bool = False  # this is proven not to be the store that the broker last wrote
     commits: int = 0  # no fewer than the batches that were ever written to it
-    highest_generation: int = 0  # that the broker has heard of, with whichever store
 
 
 class Reader(Protocol):
@@ -203,3 +172,6 @@ class Reader(Protocol):
 
     def find_last(self, log: str, kind: int, up_to_index: int) -> tuple[int, int] | None:
         """The index and mark of the last record of a kind."""
+
+
+Generation = Past

@@ -69,13 +69,13 @@ class Outbox:
     def drop_messages(self) -> None:
         self._after_next, self._after_writing, self._ready = [], [], []
 
-    def take_batch(self, for_claims_alone: bool) -> Batch | None:
+    def take_batch(self, for_claims_alone: bool, is_provisional: bool = False) -> Batch | None:
         if self.writing is not None or not (self._has_changes() or (self._claims and for_claims_alone)):
             return None
         self._writes_ledger, self.writes_only_claims = self._ledger is not None, not self._has_changes()
         heads = {log: msgpack.encode(head) if head else b"" for log, head in self._heads.items()}
         ledger, self._claims = self._ledger or self._claims, None
-        self.writing = Batch(self._changes, heads, msgpack.encode(ledger) if ledger else None)
+        self.writing = Batch(self._changes, heads, msgpack.encode(ledger) if ledger else None, is_provisional)
         self._changes, self._heads, self._ledger, self._spare_bytes = [], {}, None, _FEW_BYTES
         self._after_writing, self._after_next = self._after_next, []
         return self.writing

@@ -69,7 +69,7 @@ class _Peer:
     told: tuple[bool, ...] = ()  # that we hear it, are full, need it, and rest
     heartbeat_at_s: float = 0.0
     claimed: tuple[int, int] = (0, 0)  # its newest life, and the most commits that it has claimed in that
-    written_off: tuple[str, ...] = ()
+    suspected: tuple[str, ...] = ()
     told_commits: int = 0  # the most that we have claimed to it since our start
 
 
@@ -93,6 +93,8 @@ class Peers:
         self.full = False  # it has room for the directory only, so for all other logs we pass for dead
         self.slow = False  # it has lately been slow
         self.forgetful = True  # until our disk says otherwise, since a restart would find only that
+        self.forgotten: tuple[str, ...] = ()  # why we take part in no log, in words for an operator
+        self.unfound: tuple[str, ...] = ()  # likewise, the saved records that we have found on no broker
         self._own_gaps = _Gaps()
         self._alone_s = 0.0  # when we last heard none of several peers, which says nothing about any one
         self._name = name
@@ -106,7 +108,10 @@ class Peers:
 
     @property
     def names(self) -> list[str]:
-        return [name for name in self._peers if name not in self._ledger.written_off]
+        return list(self._peers)
+
+    def suspected_by(self, name: str) -> tuple[str, ...]:
+        return self._peers[name].suspected if name in self.alive and name in self._peers else ()
 
     def set_names(self, names: Iterable[str]) -> None:
         self.listed = frozenset(names)
@@ -145,7 +150,7 @@ class Peers:
             peer.gaps.note(now_s - peer.heard_at_s, now_s)
         peer.boot, peer.received = envelope.boot, envelope.serial
         peer.hears_us, peer.full, peer.slow = envelope.hears, envelope.full, envelope.slow
-        peer.written_off, peer.needs_us, peer.rests = envelope.written_off, envelope.needs, envelope.rests
+        peer.suspected, peer.needs_us, peer.rests = envelope.suspected, envelope.needs, envelope.rests
         peer.claimed = max(peer.claimed, (envelope.lives[name], envelope.commits))
         self._prolong(peer, now_s)
         return arrival
@@ -191,7 +196,6 @@ class Peers:
         alive = set()
         if not self.mute:
             alive = {name for name, p in self._peers.items() if p.hears_us and now_s < p.heard_until_s}
-            alive.difference_update(self._ledger.written_off)
             alive.add(self._name)
         roomy = set() if self.full else alive.difference(name for name, p in self._peers.items() if p.full)
         changed = (alive, roomy) != (self.alive, self.roomy)
@@ -219,7 +223,7 @@ class Peers:
             rests = may_rest and hears and peer.hears_us and not (peer.needs_us or (needs and peer.rests))
             news = hears, self.full, needs, rests
             due = name in by_peer or now_s >= peer.heartbeat_at_s or news != peer.told
-            if not due or name in ledger.written_off:
+            if not due:
                 continue
             peer.heartbeat_at_s, peer.told = now_s + (REST_S if rests else HEARTBEAT_S), news
             # Or new commits could make up for lost ones before this peer has spoken. And those that were
@@ -231,14 +235,9 @@ class Peers:
             for part in _split(by_peer.get(name, [])):
                 peer.sent += 1
                 envelope = Envelope(
-                    self.boot, peer.sent, hears, ledger.lives, ledger.written_off, part,
-                    self.full, self.forgetful, ledger.losses, ledger.accepted,
-                    told, commits if life == ledger.lives.get(name) else 0, ledger.dispensable,
-                    self.slow,
-                    claims=claims, origin=origin, implied=ledger.implied,
-                    harmless_eras=ledger.harmless_eras, sparing_eras=ledger.sparing_eras,
-                    spared=None if peer.written_off == ledger.written_off else ledger.spared,
-                    needs=needs, rests=rests,
+                    self.boot, peer.sent, hears, ledger.lives, part, self.full, self.forgetful, ledger.losses,
+                    told, commits if life == ledger.lives.get(name) else 0, self.slow, claims, origin,
+                    self.forgotten + self.unfound, needs, rests,
                 )  # fmt: skip
                 self._send(name, envelope)
 

@@ -8,7 +8,7 @@ from operator import itemgetter
 from msgspec import msgpack
 
 from convoy.log.messages import Retire, Trust
-from convoy.log.model import DIRECTORY, START, Cut, Head, Members, OwnKind, Position, Put, Reader, Record, era
+from convoy.log.model import DIRECTORY, START, Cut, Head, Members, OwnKind, Position, Put, Reader, Record
 from convoy.log.outbox import Outbox
 from convoy.wire.formats.records import Kind
 
@@ -65,7 +65,6 @@ class Replica:
     yields_until_s: float = 0.0  # until then, it leaves the election to a chosen successor
     wanted: bool = False  # it rests, but somebody needs a master
     sought: bool = False  # it has saved records that the members lack, so it may stand for them
-    orphaned: bool = False  # after an override, no broker was found to hold it
     wished_members: tuple[str, ...] | None = None
     wished_until_s: float = 0.0
 
@@ -149,15 +148,13 @@ class Replica:
             self.involve(members.now)
             self.store()
 
-    def append(self, record: Record, in_doubt: bool) -> None:
+    def append(self, record: Record) -> None:
         head = self.head
         in_order = record.index == head.length + 1 and self.position[0] <= record.epoch <= head.promised
         require(in_order, self, f"record {record.index} of epoch {record.epoch} is out of order")
         if record.epoch != self.position[0]:
             head.epochs += ((record.epoch, record.index),)
         head.length, head.successors = record.index, None
-        if in_doubt and not head.in_doubt:
-            head.in_doubt = record.index
         if record.kind == OwnKind.MEMBERS:
             members = msgpack.decode(record.data, type=Members)
             if members != self.members:
@@ -182,27 +179,14 @@ class Replica:
         require(first_index > self.head.saved, self, f"saved record {first_index} would be cut off")
         self.give_up(first_index)
 
-    def drop_idle_epochs(self) -> None:
-        """Drops the last epochs while they hold only an opening record that changed nothing.
-
-        Restored brokers elect masters before anybody shows them the loss. Those epochs would rank a backup
-        above a newer disk.
-        """
-        head = self.head
-        while len(head.epochs) > 1 and head.epochs[-1][1] == head.length > head.members[-1][0]:
-            if era(head.epochs[-1][0]) > era(head.epochs[-2][0]):
-                return  # it stands for an earlier override's choice
-            self.give_up(head.length)
-
     def give_up(self, first_index: int) -> None:
-        """Drops saved records too: of a log that is deleted, has moved away, or was overridden."""
+        """Drops saved records too: of a log that is deleted, has moved away, or was rebuilt without them."""
         head = self.head
         head.length = first_index - 1
         head.saved, self.readable = min(head.saved, head.length), min(self.readable, head.length)
         head.epochs = tuple(start for start in head.epochs if start[1] < first_index)
         head.members = tuple(entry for entry in head.members if entry[0] < first_index)
-        marks = head.end, head.rest, head.in_doubt
-        head.end, head.rest, head.in_doubt = (index if index < first_index else 0 for index in marks)
+        head.end, head.rest = (index if index < first_index else 0 for index in (head.end, head.rest))
         self.unwritten = {index: record for index, record in self.unwritten.items() if index < first_index}
         self.outbox.store(self.log, head, Cut(self.log, first_index))
 

@@ -40,7 +40,7 @@ class Replication:
     def append(self, replica: Replica, kind: int, mark: int, data: bytes) -> int:
         assert replica.lead
         record = Record(replica.head.length + 1, replica.lead.epoch, kind, mark, data)
-        replica.append(record, self._state.ledger.unvouched)
+        replica.append(record)
         index = replica.head.length
         if kind == OwnKind.MEMBERS:
             for peer in list(replica.lead.progress):
@@ -104,7 +104,7 @@ class Replication:
             state.name: replica.written
         }
         index = min(
-            sorted((held.get(name, 0) for name in names), reverse=True)[state.needed(names) - 1]
+            sorted((held.get(name, 0) for name in names), reverse=True)[len(names) // 2]
             for names in members.sets
         )
         # A record of an earlier epoch could still be overruled, however many hold it, until one of ours is.
@@ -126,10 +126,10 @@ class Replication:
         unready = self._merge.unready(wished)
         able = state.present(replica) - unready
         joint = Members(wished, members.now)
-        needed = {state.name, *state.survivors(joint.newcomers)}
+        needed = {state.name, *joint.newcomers}
         if needed <= able and state.majority(joint, able):
             return set()
-        unable = set(state.survivors(joint.everyone)) - able
+        unable = set(joint.everyone) - able
         return unable - state.present(replica) or unable or set(wished)
 
     def poll(self) -> None:
@@ -168,7 +168,7 @@ class Replication:
         elif lead.successor and held.get(lead.successor) == head.length:
             self.step_down(replica, lead.successor)
         elif head.end and head.rest < head.length:
-            if all(held.get(name) == head.length for name in state.survivors(members.now)):
+            if all(held.get(name) == head.length for name in members.now):
                 self.append(replica, OwnKind.REST, 0, b"")
         elif replica.resting and all(p.saved == head.length for p in lead.progress.values()):
             self.step_down(replica)
@@ -178,7 +178,7 @@ class Replication:
     ) -> None:
         """Those that leave keep their copies until every newcomer has one, or is no longer wished for."""
         began = replica.head.members[-1][0]
-        lacking = {name for name in self._state.survivors(members.newcomers) if held.get(name, 0) < began}
+        lacking = {name for name in members.newcomers if held.get(name, 0) < began}
         if not lacking:
             self.append(replica, OwnKind.MEMBERS, 0, msgpack.encode(Members(members.now)))
         elif not lacking.issubset(wished):
@@ -187,7 +187,7 @@ class Replication:
     def _choose_targets(self, replica: Replica, lead: Lead) -> None:
         state = self._state
         assert replica.members
-        targets = state.peers.names if replica.log == DIRECTORY else state.survivors(replica.members.everyone)
+        targets = state.peers.names if replica.log == DIRECTORY else replica.members.everyone
         for peer in [peer for peer in lead.progress if peer not in targets]:
             self._release(replica, peer)
             del lead.progress[peer]
@@ -225,6 +225,8 @@ class Replication:
             if record is None and index > replica.head.saved:
                 # Perhaps no peer has it. So give up the tail, as if the disk were old.
                 replica.head.floor = max(replica.head.floor, replica.position)
+                self._state.ledger.is_refilling = True
+                self._state.outbox.store_ledger(self._state.ledger)
                 self.step_down(replica)
                 replica.cut(index)
                 return None

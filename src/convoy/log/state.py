@@ -1,19 +1,24 @@
 """The state that the parts of the protocol share on one broker, and the rules for counting a majority."""
 
 from collections import deque
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 from typing import Protocol
 
 from convoy.log.messages import Fetch, Message, Seek
-from convoy.log.model import DIRECTORY, ERA_EPOCHS, Head, Ledger, Members, Position, Reader, era, family
+from convoy.log.model import DIRECTORY, Head, Ledger, Members, Position, Reader, era, family
 from convoy.log.outbox import Outbox
 from convoy.log.peers import Peers
 from convoy.log.replica import Replica, require
 
-_MOST_LOSSES = 128  # an override excuses only those that were kept, and each set of brokers may show its own
+MOST_LOSSES = 8  # that are kept, to show to an operator
+
+
+def missing(log: str, position: Position) -> str:
+    what = "the directory" if log == DIRECTORY else f"run {log}"
+    return f"record {position[1]:,} of {what} was saved, and the brokers have lost it"
 
 
 class Events(Protocol):
@@ -56,43 +61,39 @@ class LogState:
     def is_deleted(self, log: str) -> bool:
         return log in self.deleted or family(log) in self.deleted
 
+    @property
+    def is_halted(self) -> bool:
+        return bool(self.ledger.losses or self.peers.forgotten)
+
     def present(self, replica: Replica) -> set[str]:
         """The brokers that can serve this log just now."""
-        if self.ledger.losses:
+        if self.is_halted:
             return set()
         return self.peers.alive if replica.log == DIRECTORY else self.peers.roomy
 
-    @property
-    def overrides(self) -> int:
-        """How often an operator has given up saved records, or a broker that may have held some."""
-        return self.ledger.accepted + len(self.ledger.written_off)
-
-    def given_up_before(self, log: str, epoch: int) -> Position:
-        """A master of this epoch may rightly lack a saved record only if it lies before this position.
-
-        That is the start of the last era that may have put the log at risk.
-        """
-        ledger, spared = self.ledger, self.ledger.spared
-        eras = set(range(era(epoch) + 1)).difference(ledger.harmless_eras)
-        if log == DIRECTORY:
-            eras.difference_update(ledger.sparing_eras)
-        if spared and (waivers := spared.waivers.get(log)) is not None:
-            last_risk = waivers + len(ledger.dispensable) if waivers else 0  # its era, at the latest
-            eras.difference_update(range(last_risk + 1, spared.accepted + len(spared.written_off) + 1))
-        return ERA_EPOCHS * max(eras), 0
-
     def note_loss(self, evidence: str) -> None:
         ledger = self.ledger
-        if evidence not in ledger.losses and len(ledger.losses) < _MOST_LOSSES:
+        if evidence not in ledger.losses and len(ledger.losses) < MOST_LOSSES:
             ledger.losses += (evidence,)
             self.outbox.store_ledger(ledger)
 
     def note_missing(self, log: str, position: Position) -> None:
-        what = "the directory" if log == DIRECTORY else f"run {log}"
-        self.note_loss(f"record {position[1]:,} of {what} was saved, and the brokers have lost it")
+        """Of a log that has gone on without that saved record."""
+        self.note_loss(missing(log, position))
+
+    def was_rebuilt(self, replica: Replica) -> bool:
+        return era(replica.head.promised) > self.ledger.past.overrides
+
+    def shares_directorys_fate(self, members: Iterable[str]) -> bool:
+        """Whether a loss among these brokers is a loss among the directory's members."""
+        directory = self.replicas.get(DIRECTORY)
+        return not (directory and directory.members) or {*members} <= {*directory.members.everyone}
 
     def check_kept(self, replica: Replica, position: Position) -> None:
         """Of a record that was once saved, before the last that this replica has saved."""
+        is_empty = replica.head.length == len(replica.head.epochs)  # so its broker's master will miss its job
+        if is_empty and replica.log != DIRECTORY:
+            return
         if not replica.has(position) and era(replica.head.promised) <= era(position[0]):
             self.note_missing(replica.log, position)
 
@@ -107,42 +108,13 @@ class LogState:
             if peer != self.name and peer not in but and (peer in self.present(replica) or not question):
                 self.outbox.send(peer, message)
 
-    def survivors(self, names: tuple[str, ...]) -> tuple[str, ...]:
-        written_off = self.ledger.written_off
-        return tuple(name for name in names if name not in written_off) if written_off else names
-
-    def needed(self, names: tuple[str, ...]) -> int:
-        """A majority, or all the survivors if an operator has written off too many for that."""
-        return max(1, min(len(names) // 2 + 1, len(self.survivors(names))))
-
     def majority(self, members: Members, present: Container[str]) -> bool:
-        return all(sum(map(present.__contains__, names)) >= self.needed(names) for names in members.sets)
-
-    def overridden(self, members: Members) -> bool:
-        """Whether an operator has accepted that saved records of a log with these members may be lost."""
-        return any(name in self.ledger.written_off for name in members.everyone)
+        return all(sum(map(present.__contains__, names)) > len(names) // 2 for names in members.sets)
 
     def all_peers(self, also: tuple[str, ...] = ()) -> set[str]:
         """Every other broker that may hold a copy of any log, as far as this one knows."""
-        gone = self.removed.difference(self.peers.alive).union(self.ledger.written_off, [self.name])
+        gone = self.removed.difference(self.peers.alive) | {self.name}
         return {*self.peers.names, *self.reported, *also} - gone
-
-    def needs_rescue(self, replica: Replica) -> bool:
-        """Whether an override may have cost this log records, and no master is known to have led it since.
-
-        Its members, as this copy names them, may then be out of date, and the best copy may be anywhere.
-        """
-        head, position = replica.head, replica.position
-        if era(max(position, head.known)[0]) >= self.overrides:
-            return False
-        members = replica.members
-        if members is None or position < head.known:
-            members = Members(head.involved)
-        return replica.orphaned or self.overridden(members)
-
-    def rescuers(self, replica: Replica) -> set[str]:
-        """Those that must all have voted before a log goes on with less than a majority behind it."""
-        return self.all_peers(replica.head.involved) | {self.name}
 
     def mark_saved(self, replica: Replica, index: int) -> None:
         head = replica.head

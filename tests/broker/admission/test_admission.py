@@ -246,25 +246,24 @@ def test_a_waiting_run_names_brokers_while_they_have_halted():
     assert (last.state, last.saved_step, last.waiting_for) == ("stalled", None, ["b1", "b2", "b3"])
 
 
-def test_logs_whose_admission_an_override_undid_are_taken_in_and_not_made_twice():
+def test_logs_whose_admission_the_directory_has_lost_halt_the_brokers_and_are_not_made_twice():
     (cluster, _), scenarios = with_known_hosts(brokers=5), cases(12)
     batch = batch_of(runs := cluster.submit(scenarios))
     cluster.demand(rq.Pause(batch))
     cluster.run(3)
     before = back_up(cluster)
     cluster.demand(rq.Pause(batch, resumes=True))
-    ends = cluster.finish(runs)
+    cluster.finish(runs)
     cluster.run(5)
     images = back_up(cluster)
     for name, image in images.items():  # as if the brokers with its newest entries were gone
         image.heads[DIRECTORY] = before[name].heads[DIRECTORY]
     reboot(cluster, list(images), images)
     cluster.until(lambda: cluster["b1"].logs.losses)
-    cluster.run(5)
-    for accept in False, True:
-        cluster.demand(admin.Override([], accept), "b1", OPERATOR)
-    cluster.run(20)
-    assert cluster.status(runs) == ends
+    cluster.run(60)
+    for name, image in back_up(cluster).items():
+        assert cluster[name].logs.losses
+        assert all(image.records.get(run) == images[name].records.get(run) for run in runs)
 
 
 @pytest.mark.parametrize(("share", "at_once"), [(1, 2), (3, 2), (3, 512)])

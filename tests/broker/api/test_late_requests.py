@@ -16,7 +16,7 @@ COLLEAGUE = Identity("customer", "korvath", "cy")
 
 
 def ticketed(cluster, request, at=None, who=CUSTOMER):
-    issued = cluster.demand(rq.GetTicket(isinstance(request, admin.Override)), at, who)
+    issued = cluster.demand(rq.GetTicket(isinstance(request, admin.Vouch)), at, who)
     return structs.replace(request, ticket=issued.ticket)
 
 
@@ -107,18 +107,15 @@ def test_a_late_revocation_does_not_void_the_invitation_that_followed_it():
     assert Identity(joined.value.role, joined.value.company, joined.value.name) == COLLEAGUE
 
 
-def test_a_refused_override_stays_refused_when_the_broker_dies():
+def test_a_refusal_to_give_up_a_broker_stands_when_that_broker_dies():
     cluster = Cluster()
-    refused, unsent = (ticketed(cluster, admin.Override(["b3"], True), "b1", OPERATOR) for _ in range(2))
-    assert not cluster.ask(refused, "b2", OPERATOR).refused  # only the ticket's broker may say
+    refused, unsent = (ticketed(cluster, admin.GiveUp(["b3"], True), "b1", OPERATOR) for _ in range(2))
     text = cluster.refusal(refused, "b1", OPERATOR)
     cluster["b3"].kill()
     cluster.run(4)
-    assert cluster.refusal(refused, "b1", OPERATOR) == text
-    assert not cluster.ask(refused, "b2", OPERATOR).refused
-    cluster.run(10)
-    assert not cluster.ask(unsent, "b1", OPERATOR).refused
-    assert not cluster["b1"].logs.written_off()
+    assert {cluster.refusal(refused, name, OPERATOR) for name in ("b1", "b2")} == {text}
+    assert isinstance(cluster.ask(unsent, "b1", OPERATOR), rq.Void)
+    assert not cluster["b1"].broker.cluster.directory.lost
 
 
 def test_a_ticket_older_than_the_directorys_memory_is_never_granted(monkeypatch):

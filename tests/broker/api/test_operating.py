@@ -2,7 +2,7 @@
 
 import pytest
 from support import toys
-from support.front import OPERATOR, Cluster, batch_of, ring
+from support.front import OPERATOR, Cluster, ring
 
 from convoy.log.model import DIRECTORY
 from convoy.log.replication import Replication
@@ -231,83 +231,22 @@ def test_a_run_beside_a_full_disk_is_not_deleted_while_a_broker_restarts():  # b
     assert cluster.rows(run) == toys.lockstep(ring(1000))
 
 
-def test_an_override_says_what_may_be_lost_and_then_ends_the_stall():
-    cluster = Cluster()
-    runs = cluster.submit([ring(100)])
-    cluster.run(2)
-    assert "is up" in cluster.refusal(admin.Override(["b1"], True), who=OPERATOR)
-    for name in ("b1", "b2"):
-        cluster[name].kill()
-    cluster.run(1)
-    assert "no broker" in cluster.refusal(admin.Override(["b7"], True), who=OPERATOR)
-    statement = cluster.demand(admin.Override(["b1", "b2"]), who=OPERATOR).text
-    assert runs[0] in statement and "directory may lose" in statement and "Nothing was changed" in statement
-    cluster.run(3)
-    assert [(s.state, s.waiting_for) for s in cluster.status(runs)] == [("stalled", ["b1", "b2"])]
-    cluster.demand(admin.Override(["b1", "b2"], True), who=OPERATOR)
-    runs += cluster.submit([ring(100)])
-    add(cluster, "b4")
-    add(cluster, "b5")
-    cluster.finish(runs)
-    assert cluster.rows(runs[0]) == toys.lockstep(ring(100))
-    cluster.until(lambda: cluster["b5"].runs() == set(runs) and listed(cluster) == ["b3", "b4", "b5"])
-
-
-def test_a_run_whose_replicas_are_all_written_off_fails_and_can_be_deleted():
-    cluster = Cluster(brokers=5)
-    runs = [run for run in cluster.submit([ring(1000)] * 5) if run in cluster["b5"].runs()]
-    holders = list(cluster["b5"].logs.members(runs[0]))
+def test_a_run_whose_replicas_are_all_given_up_fails_and_can_be_deleted():
+    cluster, holders = Cluster(brokers=6), ["b4", "b5", "b6"]
+    runs = []
+    while not runs:  # replicas are drawn by lot
+        runs = [
+            run
+            for run in cluster.submit([ring(1000)] * 5)
+            if {*cluster["b5"].logs.members(run)} == {*holders}
+        ]
     cluster.run(1)
     for name in holders:
         cluster[name].kill()
-    cluster.run(2)
-    assert "and fail" in cluster.demand(admin.Override(holders, True), who=OPERATOR).text
-    cluster.run(5)
-    assert "was lost" in cluster.status(runs)[0].error
+    cluster.run(4)
+    assert "and fail" in cluster.demand(admin.GiveUp(holders, True), who=OPERATOR).text
+    assert "was lost" in cluster.finish(runs)[0].error
     cluster.demand(rq.Delete(runs[0]))
-
-
-@pytest.mark.parametrize("follower_is_down", [False, True])
-def test_all_brokers_agree_on_the_directory_after_an_override(follower_is_down):
-    cluster = Cluster(brokers=5)
-    cluster.network.cut(["b3"], list(cluster.machines))
-    cluster.run(3)
-    kept = cluster.submit([ring(2)] * 4, "b1")  # only b4 and b5 will have heard of it
-    cluster.run(1)
-    for name in ["b1", "b2", *["b5"] * follower_is_down]:
-        cluster[name].kill()
-    if follower_is_down:
-        cluster["b4"].process.pause()
-    cluster.network.heal()
-    cluster.run(3)
-    cluster.demand(admin.Override(["b1", "b2"], True), "b3", OPERATOR)
-    cluster.run(3)
-    if follower_is_down:
-        assert "waiting for b4, b5" in cluster.ask(admin.SetRetention(30), "b3", OPERATOR).text
-        cluster["b4"].process.resume()
-        cluster["b5"].boot()
-    for _ in range(3):
-        cluster.demand(admin.SetRetention(30), "b3", OPERATOR)
-    cluster.run(5)
-    runs = cluster.submit([ring(2)], "b3")
-    cluster.finish(runs)
-    cluster.until(lambda: all(listed(cluster, name) == ["b3", "b4", "b5"] for name in cluster.live()), 200)
-    directories = [cluster[name].broker.cluster.directory for name in cluster.live()]
-    assert len({(tuple(each.batches), each.retention_days) for each in directories}) == 1
-    assert batch_of(kept) in directories[0].batches
-
-
-def test_the_directory_goes_on_from_a_follower_when_all_its_members_are_written_off():
-    cluster = Cluster(brokers=4)
-    runs = cluster.submit([ring(2)])
-    cluster.finish(runs)
-    for name in ("b1", "b2", "b3"):
-        cluster[name].kill()
-    cluster.run(2)
-    cluster.demand(admin.Override(["b1", "b2", "b3"], True), who=OPERATOR)
-    cluster.until(lambda: listed(cluster) == ["b4"])
-    assert [status.state for status in cluster.finish(cluster.submit([ring(2)]))] == ["finished"]
-    assert batch_of(runs) in cluster["b4"].broker.cluster.directory.batches
 
 
 def test_a_broker_that_a_supplier_cannot_reach_leads_no_runs():
@@ -320,17 +259,6 @@ def test_a_broker_that_a_supplier_cannot_reach_leads_no_runs():
     later = cluster.submit([ring(100)] * 3)
     assert "b2" not in {status.master for status in cluster.status(later)}
     assert {status.state for status in cluster.finish(runs + later, limit_s=40)} == {"finished"}
-
-
-def test_a_broker_that_was_never_added_leaves_an_override_to_the_others():
-    cluster = Cluster()
-    for name in ("b1", "b2"):
-        cluster[name].kill()
-    cluster.start_machine("b4")
-    cluster.run(3)
-    reply = cluster.ask(admin.Override(["b1", "b2"], True), "b4", OPERATOR)
-    assert isinstance(reply, rq.Failure) and not reply.refused
-    assert "Done" in cluster.demand(admin.Override(["b1", "b2"], True), "b3", OPERATOR).text
 
 
 def test_a_broker_keeps_the_machine_and_public_address_that_a_later_add_leaves_out():

@@ -44,7 +44,8 @@ def test_a_customer_sees_and_runs_only_the_models_shared_with_it():
     [
         admin.AddBroker("b4", "b4:443", "m4"),
         admin.RemoveBroker("b1"),
-        admin.Override(["b1"], True),
+        admin.GiveUp(["b1"], True),
+        admin.Vouch(),
         admin.SetRetention(1),
         admin.Invite(TOKEN, "operator", "korvath", 2e9),
         admin.Revoke("ash"),

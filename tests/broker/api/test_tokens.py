@@ -15,7 +15,7 @@ HASH = "1" * 64
 OWNER, VIEWER = Identity("customer", "korvath", "ada"), Identity("viewer", "korvath", "vi")
 
 
-@pytest.mark.parametrize("end", ["expiry", "its revocation", "its owner's", "an accepted loss"])
+@pytest.mark.parametrize("end", ["expiry", "its revocation", "its owner's"])
 def test_a_token_ends(end):
     cluster = Cluster()
     cluster.demand(rq.MakeToken(HASH, "submit", (5 if end == "expiry" else 500) / DAY_S, ""), "b1", OWNER)
@@ -28,11 +28,6 @@ def test_a_token_ends(end):
         cluster.demand(rq.RevokeToken(token_id(HASH)), who=OPERATOR)
     if end == "its owner's":
         cluster.demand(admin.Revoke("korvath", "ada"), who=OPERATOR)
-    if end == "an accepted loss":
-        for name in "b2", "b3":
-            cluster[name].kill()
-        cluster.run(10)
-        cluster.demand(admin.Override(["b2", "b3"], True), "b1", OPERATOR)
     cluster.run(6)
     assert tokens.find(HASH) is None
 

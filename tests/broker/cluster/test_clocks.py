@@ -146,14 +146,12 @@ def test_the_count_outlives_every_broker_that_held_the_batch():
     assert not cluster.status()
 
 
-def test_a_late_count_and_an_undone_end_earn_a_batch_no_time():
+def test_a_late_count_earns_a_batch_no_time():
     time = RunningTime()
     time.count(1, Counted(0.0, ("batch",), follows=0), bool)
     time.count(2, Counted(3000.0, (), follows=0), bool)  # a deposed master's, of time before that end
     time.count(3, Counted(10.0, (), follows=1), bool)
-    assert (time.held_s("batch", waivers=0), time.held_s("batch", waivers=1)) == (10, 0)
-    time.count(4, Counted(20.0, ("batch",), follows=3, waivers=1), bool)
-    assert time.held_s("batch", waivers=1) == 0
+    assert time.held_s("batch") == 10
 
 
 def test_a_clock_that_is_ahead_ends_no_invitation():

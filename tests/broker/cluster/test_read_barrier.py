@@ -1,7 +1,6 @@
 """No answer of any broker contradicts a change that was granted."""
 
 import pytest
-from support import toys
 from support.front import CUSTOMER, OPERATOR, Cluster, batch_of, ring
 
 from convoy.broker.runs.status import Surveyor
@@ -97,24 +96,6 @@ def test_a_request_ends_when_catching_up_has_revoked_its_caller():
     cluster.until(lambda: reply.done)
     assert isinstance(reply.value, rq.Failure)
     assert cluster.status([run], who=OPERATOR)[0].state == "finished"
-
-
-def test_results_can_be_exported_once_all_the_directorys_members_are_written_off():
-    cluster = Cluster(brokers=5)
-    runs = cluster.submit([ring(2)] * 5)
-    cluster.finish(runs)
-    cluster.run(1)
-    run = min(cluster["b5"].runs())
-    for name in "b1", "b2", "b3":
-        cluster[name].kill()
-    cluster.run(3)
-    assert cannot_tell(cluster.ask(rq.GetRows(run), "b4"))
-    cluster.demand(admin.Override(["b1", "b2", "b3"], accept_loss=True), "b4", OPERATOR)
-    cluster.run(3)
-    for broker in "b4", "b5":
-        assert cluster.status([run], broker)[0].state == "finished"
-        assert run in {each.id for each in cluster.demand(rq.GetStatus(current=True), broker).runs}
-        assert cluster.rows(run, broker) == toys.lockstep(ring(2))
 
 
 def test_a_status_that_overlaps_a_cancellation_names_who_cancelled(monkeypatch):  # bug 2204

@@ -9,14 +9,12 @@ from convoy.broker.directory import closings
 from convoy.broker.directory.entries import (
     GenerationBegun,
     HostLeft,
-    Invited,
     ModelKnown,
     Revoked,
     Stated,
 )
-from convoy.broker.directory.identities import Identities
 from convoy.scenario.model.interface import Interface, Variable
-from convoy.wire.messages.access_policy import FIRST_GENERATION, Heard, Shared, Statement, Terms, narrowed
+from convoy.wire.messages.access_policy import Shared, Statement, Terms, narrowed
 from convoy.wire.messages.hosting import Elsewhere, Offered
 
 
@@ -170,185 +168,6 @@ def test_a_host_states_again_what_restored_brokers_have_lost(ash):
     assert (ash.open("1"), ash.open("2")) == ("", "b")
 
 
-@pytest.mark.parametrize("closer", ["is up", "is emptied", "is late", "is gone", "is revoked", "is restored"])
-@pytest.mark.parametrize("other", ["heard it", "was down"])
-def test_an_accepted_loss_opens_no_closed_build(ash, closer, other):  # bug 842
-    one, two = ash.hosts.values()
-    backup, disk = list(ash.log), dict(one.disk)
-    ash.down = {two} if other == "was down" else set()
-    for act, argument in (one.edit, "a"), (one.install, "2"), (one.edit, "ab"):
-        ash.settle(act(argument))
-    if closer == "is restored" and other == "heard it":  # or nothing would be left that ever knew of it
-        one.disk = disk
-    one.disk |= {"data": None, "shelf": {}} if closer == "is emptied" else {}
-    ash.down = {one} if closer in ("is late", "is gone", "is revoked") else set()
-    for host in one, two:
-        host.start()
-    ash.accept_loss(backup)
-    if closer == "is revoked":
-        ash.settle(ash.revoke(one))
-    assert two.serves() == "" and "reopen" in two.watcher.problems["toy"]
-    if closer not in ("is gone", "is revoked"):
-        ash.settle(ash.down.clear())
-        assert one.serves() == two.serves() == ""
-        assert ash.open("1") == "a" or closer in ("is emptied", "is restored")  # those may have forgotten
-    ash.settle(ash.add("ash-3", build="3").reopen())
-    assert (two.serves(), ash.hosts["ash-3"].serves()) == ("", "ab")
-    ash.settle(two.reopen())
-    assert two.serves() == "ab"
-
-
-def test_a_host_that_comes_after_the_reopening_closes_again_and_its_unknown_build_waits(ash):
-    backup, (one, two) = list(ash.log), ash.hosts.values()
-    late = ash.add("ash-3", build="3")
-    ash.settle(late.edit("a"))
-    ash.down = {late}
-    ash.accept_loss(backup)
-    ash.settle(one.reopen())
-    ash.accept_loss(list(ash.log), 2)
-    assert one.serves() == two.serves() == ""
-    ash.settle(one.reopen())
-    late.watcher.hear("b1", ash.catalogue.statements.greet("ash", late.name), ["b1"])
-    assert late.serves() == ""
-    ash.settle(ash.down.clear())
-    assert (one.serves(), two.serves(), late.serves()) == ("a", "a", "")
-    ash.settle(late.reopen(), one.install("4"))
-    assert one.serves() == late.serves() == "a"
-
-
-def test_a_loss_holds_the_models_of_a_supplier_that_the_backup_lacks(ash):
-    one, two = ash.hosts.values()
-    ash.down = {two}
-    ash.settle(one.edit("a"))
-    ash.down = {one}
-    ash.accept_loss([])
-    assert two.serves() == ""
-    ash.settle(two.reopen())
-    assert two.serves() == "ab"
-
-
-def test_a_loss_opens_nothing_that_an_unknown_host_remembers_closed(ash):  # bug 1601
-    backup, ash.down = list(ash.log), set(ash.hosts.values())
-    late = ash.add("ash-3")
-    ash.settle(late.edit("a"))
-    ash.down = {late}
-    ash.accept_loss(backup)
-    assert "b" not in ash.hosts["ash-1"].serves()
-
-
-def test_a_loss_opens_nothing_of_a_supplier_that_has_only_short_lived_hosts(monkeypatch):  # bug 1281
-    monkeypatch.setattr(Identities, "is_short_lived", lambda *_: True)
-    ash = Supplier()
-    backup = list(ash.log)
-    ash.settle(ash.hosts["ash-1"].edit("a"))
-    ash.down = set(ash.hosts.values())
-    ash.accept_loss(backup)
-    fresh = ash.add("ash-3")
-    assert fresh.serves() == "" and "reopen MODEL" in fresh.watcher.problems["toy"]
-    ash.settle(fresh.reopen())
-    assert fresh.serves() == "ab"
-
-
-@pytest.mark.parametrize("invited", ["before the backup", "after it"])
-def test_a_loss_opens_nothing_that_only_short_lived_hosts_heard_closed(ash, monkeypatch, invited):  # bug 1281
-    monkeypatch.setattr(Identities, "is_short_lived", lambda _, __, host: host == "pod")
-    lasting, length = set(ash.hosts.values()), len(ash.log) + (invited == "before the backup")
-    ash.down = set(lasting if invited == "before the backup" else ())
-    ash.settle(ash.save(Invited("token", "host", "ash", 1e18, 9, lapse_s=60)))
-    ash.down = lasting
-    pod = ash.add("pod")
-    ash.settle(pod.edit("a"))
-    ash.down = {pod}
-    ash.accept_loss(ash.log[:length])
-    one = ash.hosts["ash-1"]
-    assert one.serves() == "" and "reopen" in one.watcher.problems["toy"]
-    ash.settle(one.reopen())
-    assert {host.serves() for host in lasting} == {"ab"}
-
-
-def test_a_loss_brings_back_no_closing_that_was_lifted_before_the_backup(ash):
-    one, two = ash.hosts.values()
-    ash.settle(one.edit("a"))
-    ash.down = {two}
-    ash.settle(one.edit("ab"))
-    ash.down.clear()
-    ash.accept_loss(list(ash.log))
-    assert ash.open() == "ab"
-    ash.settle(one.reopen())
-    assert one.serves() == two.serves() == "ab"
-
-
-@pytest.mark.parametrize("spare", ["is back first", "is back after a reopening", "is new"])
-def test_a_loss_holds_a_model_that_is_newer_than_the_backup(ash, spare):  # bug 2224
-    one, two = ash.hosts.values()
-    ash.down = {two}
-    ash.accept_loss(list(ash.log))
-    if spare == "is back after a reopening":
-        ash.settle(one.reopen())
-    elif spare == "is new":
-        two = ash.add("ash-3")
-    two.other_models = ["secret"]
-    ash.settle(two.start(), ash.down.clear())
-    assert "secret" in two.on_hold
-
-
-def test_a_loss_holds_the_build_that_a_spare_finds_in_its_folder(ash):  # bug 2224
-    one, two = ash.hosts.values()
-    ash.down = {two}
-    ash.accept_loss(list(ash.log))
-    ash.settle(one.reopen())
-    two.is_prepared = False
-    ash.settle(two.start(), ash.down.clear())
-    two.is_prepared = True
-    ash.settle(two.install("2"))
-    assert two.serves() == ""
-    ash.settle(two.reopen())
-    assert two.serves() == "ab"
-
-
-def test_what_is_added_after_the_reopening_is_not_held(ash):
-    one, two = ash.hosts.values()
-    ash.accept_loss(list(ash.log))
-    ash.settle(one.reopen())
-    two.other_models = ["later"]
-    ash.settle(two.start(), two.install("2"))
-    assert not two.on_hold and ash.add("ash-3", build="3").serves() == "ab"
-
-
-@pytest.mark.parametrize("is_lost", [False, True])
-def test_a_replaced_build_needs_its_own_reopening_only_if_its_replacement_is_lost(ash, is_lost):  # bug 2227
-    backup, (one, two) = list(ash.log), ash.hosts.values()
-    ash.settle(one.edit("a"))
-    ash.settle(one.install("2"), two.install("2"))
-    ash.settle(one.edit("ab"))
-    ash.accept_loss(backup if is_lost else list(ash.log))
-    ash.settle(one.reopen())
-    assert one.on_hold == ({"toy/1"} if is_lost else set())
-    assert not is_lost or "MODEL/SHA256" in one.watcher.problems["toy/1"]
-    ash.settle(one.watcher.reopen([], ["toy/1"]))
-    assert not one.on_hold and (ash.open("1"), ash.open("2")) == ("a", "ab")
-
-
-@pytest.mark.parametrize("other", ["answered", "was given up", "is awaited"])
-def test_the_upgrade_leaves_a_loss_as_protocol_6_had_left_it(other):  # bug 2220
-    def stated(host, revision, build=1, **fields):
-        return Stated("ash", host, Statement(revision, {"toy": WIDE}, files=(f"toy/{build}",), **fields), 0)
-
-    generation, hosts = (1, b"nonce"), ("ash-1", "ash-2")
-    heard = Heard(FIRST_GENERATION, (0, 9), (Shared("toy/0", Terms(("a",)), ("ash-1",)),), hosts)
-    log = [stated("ash-1", 1), stated("ash-2", 1, 2), GenerationBegun(generation)]
-    log.append(stated("ash-1", 2, generation=generation, recalled=heard))
-    if other == "answered":
-        log.append(stated("ash-2", 2, 2, generation=generation))
-    elif other == "was given up":
-        log.append(stated("ash-1", 3, generation=generation, reopened={"toy/1": (0, 4)}))
-    ash = Supplier(0, log)
-    ash.catalogue.statements.note_generation(generation)
-    served = ash.add("ash-1").serves(), ash.add("ash-2", build="2").serves()
-    assert served == {"answered": ("ab", "ab"), "was given up": ("ab", ""), "is awaited": ("", "")}[other]
-    assert ash.open("0") == "a"
-
-
 @pytest.mark.parametrize("meanwhile", ["is reopened", "is closed alike", "is forgotten"])
 def test_a_lapsed_host_brings_back_no_limit_that_was_lifted(ash, monkeypatch, meanwhile):  # bug 2051
     one, pod = ash.hosts.values()
@@ -441,3 +260,14 @@ def test_a_build_of_0_4_keeps_what_it_last_published():  # bug 175
     ash = Supplier(1, [ModelKnown("ash/toy", (msgpack.encode(published),))])
     assert narrowed(whole, ash.directory.suppliers.closings["ash"].terms_of("toy/0")) == published
     assert ash.add("ash-2", build="0").serves() == "ab", "it is still the owner's file there"
+
+
+def test_what_an_earlier_releases_override_put_on_hold_stays_closed_until_it_is_reopened(ash):
+    host = ash.hosts["ash-1"]
+    ash.save(GenerationBegun((1, b"nonce")))
+    ash.settle()
+    assert not any(each.serves() for each in ash.hosts.values())
+    ash.settle(host.reopen())
+    assert {each.serves() for each in ash.hosts.values()} == {"ab"}
+    ash.restore(ash.log)
+    assert ash.open("1") == "ab"

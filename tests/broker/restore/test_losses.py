@@ -29,12 +29,13 @@ def states(cluster):
     return {broker.state for broker in cluster.demand(rq.GetBrokers(), who=OPERATOR).brokers}
 
 
-def accept(cluster):
-    assert "Nothing was changed" in cluster.demand(admin.Override([]), who=OPERATOR).text
-    assert states(cluster) == {"data lost"}
-    cluster.demand(admin.Override([], True), who=OPERATOR)
-    cluster.run(5)
-    assert states(cluster) == {"up"}
+def assert_halted_for_good(cluster):
+    for _ in range(2):
+        assert states(cluster) == {"data lost"}
+        for request in admin.Vouch(), admin.GiveUp(["b3"], True), cluster.submission([ring(2)]):
+            assert "convoy broker recover" in cluster.ask(request, who=OPERATOR).text
+        restore(cluster, back_up(cluster))
+        cluster.run(10)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -50,13 +51,11 @@ def test_hosts_show_that_restored_brokers_lack_saved_steps(steps, seed):
     assert (status.state, status.saved_step) == ("stalled", None)
     cluster.run(5)
     assert f"of run {run} was saved" in cluster.status([run])[0].notes[0]
-    assert "convoy broker override" in cluster.ask(rq.GetRows(run, 0, 1000)).text
-    accept(cluster)
-    cluster.finish([run])
-    assert cluster.rows(run) == toys.lockstep(ring(steps))
+    assert "convoy broker recover" in cluster.ask(rq.GetRows(run, 0, 1000)).text
+    assert_halted_for_good(cluster)
 
 
-def test_a_batch_that_a_restore_has_lost_is_not_denied_and_frees_its_hosts_after_the_override():
+def test_a_batch_that_a_restore_has_lost_is_not_denied():
     cluster = Cluster(witness=False)
     cluster.finish(cluster.submit([ring(2)]))
     backups = back_up(cluster)
@@ -67,36 +66,17 @@ def test_a_batch_that_a_restore_has_lost_is_not_denied_and_frees_its_hosts_after
     assert not reply.refused and "the brokers have halted" in reply.text
     assert "of the directory was saved" in cluster.ask(rq.GetBatches(), who=OPERATOR).text
     cluster.run(2)
-    accept(cluster)
-    cluster.until(lambda: not any(host.agent.copies for host in cluster.hosts.values()), 40)
+    assert_halted_for_good(cluster)
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_one_override_is_enough_even_at_the_moment_of_the_halt(seed):
-    cluster = Cluster(seed)
-    cluster.finish(cluster.submit([ring(2)]))
-    backups = back_up(cluster)
-    cluster.finish(cluster.submit([ring(2)]))
-    for name in backups:
-        cluster[name].kill()
-    for name, image in backups.items():
-        cluster.run(0.3)
-        cluster[name].disk.swap(image)
-        cluster[name].boot()
-    cluster.until(lambda: all(cluster[name].logs.losses for name in backups))
-    cluster.demand(admin.Override([], True), who=OPERATOR)
-    cluster.run(5)
-    assert states(cluster) == {"up"}
-
-
-def test_a_restore_that_loses_nothing_needs_no_override():
+def test_a_restore_that_loses_nothing_needs_no_operator():
     cluster = Cluster(witness=False)
     runs = cluster.submit([ring(2)])
     cluster.finish(runs)
     cluster.run(2)
     restore(cluster, back_up(cluster))
     assert cluster.status(runs)[0].state == "finished"
-    assert "no missing data" in cluster.refusal(admin.Override([], True), who=OPERATOR)
+    assert "in no doubt" in cluster.demand(admin.Vouch(), who=OPERATOR).text
 
 
 @pytest.mark.parametrize("saved", [msgpack.encode(Saved(0, {DIRECTORY: (1 << 50, 7)})), b"nonsense"])
@@ -120,7 +100,8 @@ def test_a_supplier_gets_receipts_for_its_own_runs_only():
         named = {log for receipt in kept for log in msgpack.decode(receipt.saved, type=Saved).positions}
         return {log for log in named if not re.fullmatch("#[0-9a-f]{16}", log)}  # hashes, which name no run
 
-    assert (logs("ash-1"), logs("birch-1")) == ({DIRECTORY, own, shared}, {DIRECTORY, shared})
+    of_all = {DIRECTORY, "first record", shared}
+    assert (logs("ash-1"), logs("birch-1")) == (of_all | {own}, of_all)
 
 
 def test_a_supplier_cannot_tell_another_run_on_its_receipts_from_the_id():

@@ -1,14 +1,14 @@
-"""Brokers that may have been restored or written off serve no customer until an outsider has vouched."""
+"""Brokers that may have been restored serve no customer until an outsider has vouched."""
 
 import asyncio
 
 import pytest
 from msgspec.structs import replace
 from support import toys
-from support.front import OPERATOR, Cluster, batch_of, ring
-from support.restores import ANYTHING, back_up, cut, reboot, restore_past_later_runs, with_known_hosts
+from support.front import OPERATOR, Cluster, ring
+from support.restores import ANYTHING, back_up, cut, reboot, with_known_hosts
 
-from convoy.broker.directory.entries import Stated
+from convoy.broker.directory.entries import Location, Stated
 from convoy.host.links.receipts import KeptReceipts, ReceiptFile
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
@@ -85,12 +85,11 @@ def test_an_operator_can_vouch_and_can_work_afterwards():
     cut(cluster, cluster.hosts)
     reboot(cluster, list(cluster.machines))
     cluster.run(10)
-    assert "Nothing was changed" in cluster.demand(admin.Override([]), who=OPERATOR).text
     assert_waits(cluster, rq.GetStatus([run]))
     redeemed = cluster["b1"].broker.redeem("0" * 64, "newcomer", "0" * 64)
     cluster.until(lambda: redeemed.done)
     assert "waiting for most hosts" in str(redeemed.value)
-    cluster.demand(admin.Override([], True), who=OPERATOR)
+    cluster.demand(admin.Vouch(), who=OPERATOR)
     cluster.run(1)
     cluster.demand(admin.SetRetention(7), who=OPERATOR)
     assert {cluster.status([run], name)[0].state for name in cluster.machines} == {"finished"}
@@ -107,18 +106,63 @@ def test_restored_brokers_delete_nothing_by_a_retention_that_was_since_turned_of
     assert all(run in machine.runs() for machine in cluster.machines.values())
 
 
-def test_a_majority_that_restarts_without_the_third_waits_for_hosts_as_it_may_be_written_off():
-    cluster, _ = with_known_hosts()
+def test_a_majority_that_proves_its_disks_needs_neither_the_third_nor_a_host():
+    cluster, run = with_known_hosts()
     cut(cluster, cluster.hosts)
-    for name in cluster.machines:
-        cluster[name].kill()
-    cluster["b1"].boot()
-    cluster["b2"].boot()
+    cluster["b3"].kill()
+    restart(cluster, ["b1", "b2"])
+    cluster.run(5)
+    assert cluster.status([run])[0].state == "finished"
+
+
+def test_a_broker_that_was_away_does_not_vouch_for_two_that_were_restored_meanwhile():
+    cluster, _ = with_known_hosts()
+    backups = back_up(cluster)
+    cluster["b3"].kill()
+    (later,) = cluster.finish(cluster.submit([ring(2)]))
+    cut(cluster, cluster.hosts)
+    reboot(cluster, ["b1", "b2"], backups)
+    cluster["b3"].boot()
     cluster.run(30)
-    assert_waits(cluster, cluster.submission([ring(2)]))
-    cut(cluster, cluster.hosts, False)
-    cluster.run(3)
-    cluster.finish(cluster.submit([ring(2)]))
+    assert_waits(cluster, rq.GetStatus([later.id]), "")
+
+
+@pytest.mark.parametrize("rebooted", [["b1"], ["b1", "b2"]])
+def test_vouching_lets_rebooted_brokers_go_on_and_replace_one_that_never_returns(rebooted):
+    cluster, _ = with_known_hosts()
+    (run,) = cluster.submit([ring(100)])
+    cluster.run(1)
+    cluster["b3"].kill()
+    reboot(cluster, rebooted)
+    cluster.run(10)
+    assert "convoy broker vouch" in cluster.ask(rq.GetBatches(), who=OPERATOR).text
+    cluster.demand(admin.Vouch(), who=OPERATOR)
+    cluster.finish([run])
+    assert cluster.rows(run) == toys.lockstep(ring(100))
+    cluster.demand(admin.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
+    cluster.demand(admin.RemoveBroker("b3"), who=OPERATOR)
+    cluster.start_machine("b4")
+    cluster.until(lambda: "b3" in cluster["b1"].broker.cluster.directory.removed)
+
+
+@pytest.mark.parametrize(
+    "request_", [admin.Vouch(), admin.GiveUp(["b1", "b2"], True)], ids=["vouch", "give up"]
+)
+def test_nothing_lets_a_minority_go_on_so_a_majority_that_was_cut_off_loses_no_batch(request_):  # bug 2348
+    cluster, _ = with_known_hosts()
+    cluster.network.cut(["b1", "b2"], ["b3"])
+    for host in cluster.hosts.values():
+        host.blocked.update(["b1", "b2"])
+        host.hang_up(["b1", "b2"])
+    cluster.run(5)
+    answer = cluster.ask(request_, "b3", OPERATOR)
+    assert isinstance(answer, rq.Failure) and "convoy broker recover" in answer.text
+    runs = cluster.submit([ring(2)], "b1")
+    cluster.network.heal()
+    for host in cluster.hosts.values():
+        host.blocked.clear()
+    cluster.run(5)
+    assert cluster.finish(runs)[0].state == "finished"
 
 
 def test_a_clients_receipt_shows_a_loss_of_which_no_host_knows():
@@ -237,51 +281,6 @@ def test_two_rebooted_brokers_do_not_deny_a_batch_that_only_the_third_has():
     cluster.finish([later])
 
 
-@pytest.mark.parametrize("shown_after_s", [0, 0.3, 10])
-def test_an_override_that_risks_no_log_hides_no_restore(shown_after_s):
-    cluster, _ = with_known_hosts()
-    backups = back_up(cluster)
-    (later,) = cluster.finish(cluster.submit([ring(2)]))
-    cluster.run(1)
-    cut(cluster, cluster.hosts)
-    reboot(cluster, list(backups), backups)
-    cluster.run(10)
-    cluster["b3"].kill()
-    cluster.run(5)
-    assert "No log is at risk" in cluster.demand(admin.Override(["b3"], True), who=OPERATOR).text
-    cluster.run(shown_after_s)
-    cut(cluster, cluster.hosts, False)
-    cluster.run(10)
-    assert_waits(cluster, rq.GetStatus([later.id]), "the brokers have halted")
-    cluster.demand(admin.Override([], True), who=OPERATOR)
-    cut(cluster, cluster.hosts)
-    cut(cluster, cluster.hosts, False)
-    cluster.run(10)
-    cluster.finish(cluster.submit([ring(2)]))
-
-
-def test_an_accepted_loss_suspends_the_retention_until_it_is_set_again():
-    cluster, run = with_known_hosts()
-    days = 60 / 86_400
-    cluster.demand(admin.SetRetention(days), who=OPERATOR)
-    backups = back_up(cluster)
-    cluster.demand(admin.SetRetention(None), who=OPERATOR)
-    cluster.run(70)
-    reboot(cluster, list(backups), backups)
-    cluster.run(10)
-    said = cluster.demand(admin.Override([], True), who=OPERATOR).text
-    cluster.run(30)
-    reboot(cluster, list(backups))
-    cluster.run(30)
-    assert cluster.status([run])[0].state == "finished"
-    listing = cluster.demand(rq.GetBrokers(), who=OPERATOR)
-    assert (listing.retention_days, listing.suspended_retention_days) == (None, days)
-    assert "suspends the retention" in said
-    cluster.demand(admin.SetRetention(days), who=OPERATOR)
-    cluster.run(30)
-    assert "deleted by the retention" in cluster.ask(rq.GetStatus([run])).text
-
-
 def test_hosts_that_have_lost_their_receipts_do_not_vouch_however_often_they_dial():
     cluster, _ = with_known_hosts()
     backups = back_up(cluster)
@@ -295,7 +294,7 @@ def test_hosts_that_have_lost_their_receipts_do_not_vouch_however_often_they_dia
         cut(cluster, cluster.hosts, False)
         cluster.run(10)
         assert_waits(cluster, rq.GetStatus([later.id]))
-    cluster.demand(admin.Override([], True), who=OPERATOR)
+    cluster.demand(admin.Vouch(), who=OPERATOR)
     cluster.run(1)
     (run,) = cluster.finish(cluster.submit([ring(2)]))
     reboot(cluster, list(backups))
@@ -394,81 +393,11 @@ def pause_without_hosts(cluster, paused, meanwhile=lambda: None):
     cluster.run(10)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 239: they cannot tell that they were not written off meanwhile")
 @pytest.mark.parametrize("paused", [["b1"], ["b1", "b2"]])
-def test_a_pause_beside_a_dead_broker_shuts_no_customer_out_while_the_hosts_are_away(paused):
+def test_a_pause_beside_a_dead_broker_shuts_no_customer_out_while_the_hosts_are_away(paused):  # bug 239
     cluster, run = with_known_hosts()
     pause_without_hosts(cluster, paused, cluster["b3"].kill)
     assert cluster.status([run], "b1")[0].state == "finished"
-
-
-@pytest.mark.parametrize("paused", [["b1"], ["b1", "b2"]])
-def test_brokers_that_were_written_off_during_such_a_pause_accept_no_batch(paused):
-    cluster, _ = with_known_hosts()
-    pause_without_hosts(
-        cluster,
-        paused,
-        lambda: cluster.demand(admin.Override(["b1", "b2"], True, without_hosts=True), "b3", OPERATOR),
-    )
-    assert cluster["b3"].logs.written_off() == {"b1", "b2"}
-    for name in "b1", "b2":
-        assert "waiting for most hosts" in cluster.ask(cluster.submission([ring(2)]), name).text
-
-
-def write_off_all_but_the_directorys_members(cluster):
-    lost = sorted(cluster.machines.keys() - set(cluster["b1"].logs.members("directory")))
-    for name in lost:
-        cluster[name].kill()
-    cluster.run(5)
-    said = cluster.demand(admin.Override(lost, True), "b1", OPERATOR).text
-    assert "runs may lose" in said and "The directory may" not in said
-
-
-@pytest.mark.parametrize("told", ["b1", "b2"])
-@pytest.mark.parametrize("lost", ["a batch", "steps"])
-def test_an_override_that_risks_one_log_hides_no_restore_of_another(lost, told):
-    cluster, _ = with_known_hosts(brokers=5)
-    cut(cluster, cluster.hosts)
-    runs = cluster.submit([ring(2)] * 10)
-    backups = back_up(cluster)
-    cut(cluster, cluster.hosts, False)
-    cluster.finish(cluster.submit([ring(2)]) if lost == "a batch" else runs)
-    cluster.run(1)
-    cut(cluster, cluster.hosts)
-    reboot(cluster, list(backups), backups)
-    cluster.run(10)
-    write_off_all_but_the_directorys_members(cluster)
-    cluster.run(1)
-    restart(cluster, cluster.live())
-    for host in cluster.hosts.values():
-        host.blocked = cluster.machines.keys() - {told}
-    cut(cluster, cluster.hosts, False)
-    cluster.run(10)
-    assert_waits(cluster, rq.GetStatus(runs, current=True), "the brokers have halted")
-    cluster.demand(admin.Override([], True), who=OPERATOR)
-    cut(cluster, cluster.hosts)
-    cut(cluster, cluster.hosts, False)
-    cluster.run(10)
-    assert not any(cluster[name].logs.losses for name in cluster.live())
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_the_steps_that_an_override_gave_up_halt_nothing(seed):
-    cluster, _ = with_known_hosts(seed, brokers=5)
-    runs = cluster.submit([ring(150)] * 10)
-    cluster.run(1)
-    while not any(cluster["b4"].logs.holds(run) and cluster["b5"].logs.holds(run) for run in runs):
-        runs += cluster.submit([ring(150)])  # their replicas are drawn by lot
-        cluster.run(1)
-    cluster.network.cut(["b1", "b2", "b3"], ["b4", "b5"])
-    cluster.run(5)
-    write_off_all_but_the_directorys_members(cluster)
-    cluster.network.heal()
-    for _ in range(3):
-        cut(cluster, cluster.hosts)
-        cut(cluster, cluster.hosts, False)
-        cluster.run(3)
-    assert {status.state for status in cluster.finish(runs)} == {"finished"}
 
 
 RESTORED, OTHERS = ["b3", "b4", "b5"], ["b1", "b2"]
@@ -494,11 +423,16 @@ def restart(cluster, names):
 
 
 def assert_halted_unless_whole(cluster, runs, is_whole):
+    """The directory keeps its majority, so only the restored brokers halt, and no run goes on from them."""
     cluster.run(10)
     if is_whole:
         assert {status.state for status in cluster.status(runs)} == {"finished"}
-    else:
-        assert_halted(cluster, rq.GetStatus(runs[:1], current=True), "came back with empty or old data")
+        return
+    assert all("came back with empty or old data" in cluster[name].logs.losses[0] for name in RESTORED)
+    for name in OTHERS:
+        reply = cluster.ask(rq.GetStatus(runs, current=True), name)
+        shown = {(status.state, status.saved_step) for status in getattr(reply, "runs", [])}
+        assert shown <= {("finished", 2), ("stalled", None)} and not getattr(reply, "refused", False)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -608,97 +542,95 @@ def test_an_operator_who_was_revoked_since_the_backup_cannot_vouch(state):
     cluster["b3"].kill()
     cluster.run(5)
     assert bool(cluster["b1"].logs.losses) == (state == "halted")
-    assert "--code" in cluster.demand(admin.Override([]), "b1", leaver).text
     for code in "", old_code:
-        for lost in [], ["b3"]:
-            assert "--code" in cluster.refusal(admin.Override(lost, True, code), "b1", leaver)
+        reply = cluster.ask(admin.Vouch(code), "b1", leaver)
+        assert isinstance(reply, rq.Failure) and ("--code" if state == "in doubt" else "halted") in reply.text
     cluster["b3"].boot()
     cluster.run(5)
     for name, host in cluster.hosts.items():
         retirement = admin.Revoke(host.config.supplier, name, in_doubt=True)
         assert isinstance(cluster.ask(retirement, "b1", leaver), rq.Failure)
     assert_waits(cluster, rq.GetStatus([], current=True), "")
-    cluster.demand(admin.Override([], True, cluster["b2"].broker.operators.code), "b1", OPERATOR)
-    cluster.run(10)
-    cluster.demand(admin.GetMembers(), who=OPERATOR)
-
-
-@pytest.mark.parametrize(("seed", "age_s"), [(0, 2), (1, 2), (2, 2), (0, 40)])
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither(seed, age_s, restarts):
-    cluster, kept = with_known_hosts(seed)
-    (gone,) = cluster.finish(cluster.submit([ring(2)]))
-    cluster.demand(rq.Delete(gone.id))
-    (long,) = cluster.submit([ring(100)])
-    cluster.run(1)
-    monday = back_up(cluster)
-    cluster.demand(rq.Delete(batch_of([kept])))
-    cluster.demand(rq.Cancel(long))
-    cluster.run(age_s)
-    tuesday = back_up(cluster)
-    reboot(cluster, list(monday), monday)
-    cluster.run(10)
-    cluster.demand(admin.Override([], True), who=OPERATOR)
-    cluster.run(5)
-    cluster.finish([long])
-    if restarts:
-        cluster["b2"].kill()
-    reboot(cluster, ["b3"], tuesday)
-    if restarts:  # before it can catch up
-        cluster.run(5)
-        restart(cluster, ["b3"])
-        cluster.run(5)
-        cluster["b2"].boot()
-    for names in [], ["b1"], ["b2"], ["b3"]:
-        reboot(cluster, names)
-        for _ in range(20):
-            reply = cluster.ask(rq.GetStatus([long]), "b3")
-            assert isinstance(reply, rq.Failure) or reply.runs[0].state != "cancelled"
+    if state == "in doubt":
+        cluster.demand(admin.Vouch(cluster["b2"].broker.operators.code), "b1", OPERATOR)
         cluster.run(10)
-    assert all(machine.runs() == {kept, long} for machine in cluster.machines.values())
-    assert {status.state for status in cluster.status([kept, long], "b3")} == {"finished"}
+        cluster.demand(admin.GetMembers(), who=OPERATOR)
 
 
-@pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize(("brokers", "newer"), [(3, ["b3"]), (5, ["b4", "b5"])])
-def test_a_newer_disk_that_turns_up_outranks_the_masters_that_restored_brokers_elected(brokers, newer, seed):
-    cluster, _ = with_known_hosts(seed, brokers=brokers)
-    kept, disks = restore_past_later_runs(cluster, newer)
-    reboot(cluster, list(disks))
-    cluster.run(10)
-    cut(cluster, cluster.hosts, False)
-    cluster.run(10)
-    reboot(cluster, newer, disks)
-    cluster.run(5)
-    cluster.demand(admin.Override([], True), who=OPERATOR)
-    cluster.run(20)
-    assert {status.state for status in cluster.status(kept)} == {"finished"}
-
-
-def test_an_accepted_loss_brings_no_withdrawn_or_spent_invitation_back():
-    def invite(token):
-        cluster.demand(admin.Invite(token, "customer", "acme", cluster.unix_s + 1e6, 1), who=OPERATOR)
-
-    def redeem(token, name):
-        outcome = cluster["b1"].broker.redeem(token, name, f"key of {name}")
-        cluster.until(lambda: outcome.done)
-        return outcome.value
-
-    cluster, _ = with_known_hosts()
-    withdrawn, spent, new = (letter * 64 for letter in "abc")
-    invite(withdrawn)
-    invite(spent)
+def test_vouching_brings_back_no_retention_and_no_invitation():
+    cluster, run = with_known_hosts()
+    days, token = 60 / 86_400, "a" * 64
+    cluster.demand(admin.SetRetention(days), who=OPERATOR)
+    cluster.demand(admin.Invite(token, "customer", "acme", cluster.unix_s + 1e6, 1), who=OPERATOR)
     cluster.run(1)
     backups = back_up(cluster)
-    cluster.demand(admin.Withdraw(admin.invitation_id(withdrawn)), who=OPERATOR)
-    assert isinstance(redeem(spent, "ann"), Holder)
-    cluster.run(1)
+    cluster.demand(admin.SetRetention(None), who=OPERATOR)
+    cluster.demand(admin.Withdraw(admin.invitation_id(token)), who=OPERATOR)
+    cut(cluster, cluster.hosts)
     reboot(cluster, list(backups), backups)
     cluster.run(10)
-    assert "invitation becomes void" in cluster.demand(admin.Override([], True), who=OPERATOR).text
-    cluster.run(10)
-    for token in withdrawn, spent:
-        assert "ask the operator for a new one" in str(redeem(token, "bo"))
+    said = cluster.demand(admin.Vouch(), who=OPERATOR).text
+    cluster.run(200)
+    assert cluster.status([run])[0].state == "finished"
     assert not cluster.demand(admin.GetMembers(), who=OPERATOR).invitations
-    invite(new)
-    assert isinstance(redeem(new, "bo"), Holder)
+    assert cluster.demand(rq.GetBrokers(), who=OPERATOR).suspended_retention_days == days
+    assert "retention is suspended" in said and "invitation is void" in said
+    cluster.demand(admin.SetRetention(days), who=OPERATOR)
+    cluster.run(100)
+    assert "deleted by the retention" in cluster.ask(rq.GetStatus([run])).text
+
+
+def test_hosts_of_an_earlier_release_that_have_lost_their_receipts_hide_no_restore():
+    cluster, _ = with_known_hosts()
+    cut(cluster, cluster.hosts)
+    b1 = cluster["b1"].broker.cluster
+    for name, host in cluster.hosts.items():  # as 0.4.0 saved their terms
+        b1.tasks.spawn(b1.directory_log.propose(Stated(host.config.supplier, name, host.agent.statement)))
+        host.agent.receipts = KeptReceipts()
+    cluster.run(1)
+    backups = back_up(cluster)
+    (later,) = cluster.submit([ring(2)])
+    reboot(cluster, list(backups), backups)
+    cut(cluster, cluster.hosts, False)
+    cluster.run(10)
+    assert not cluster.ask(rq.GetStatus([later]), "b1").refused
+
+
+def test_an_operator_is_told_where_every_broker_keeps_its_code():
+    cluster, _ = with_known_hosts()
+    for name, machine in cluster.machines.items():
+        machine.broker.operators.code_folder = f"/{name}"
+    cluster.run(2)
+    assert cluster.demand(rq.GetTicket(True), "b2", OPERATOR).code_folders == ["/b1", "/b2", "/b3"]
+    assert cluster.demand(rq.GetTicket(False), "b2").code_folders == []
+
+
+def test_restored_brokers_also_dial_where_their_files_have_a_founder():  # bug 645
+    cluster, _ = with_known_hosts()
+    cluster.demand(admin.AddBroker("b2", "b2:7", "b2"), who=OPERATOR)
+    cluster.run(2)
+    backups = back_up(cluster)
+    cluster.demand(admin.AddBroker("b2", "b2:8", "b2"), who=OPERATOR)
+    cluster.founders["b2"] = Location("b2:8", "b2")
+    reboot(cluster, list(backups), backups)
+    cluster.run(5)
+    addresses = cluster["b1"].broker.addresses
+    assert (addresses.all()["b2"], addresses.others()["b2"]) == ("b2:7", ["b2:8"])
+
+
+@pytest.mark.parametrize("disks", ["old", "empty"])
+def test_brokers_that_have_forgotten_each_others_moves_dial_where_a_peer_lists_them(disks):  # bug 542
+    cluster, _ = with_known_hosts()
+    backups, moved = back_up(cluster), {"b1": "b1:7", "b2": "b2:7"}
+    for name, address in moved.items():
+        cluster.demand(admin.AddBroker(name, address, name), who=OPERATOR)
+    cluster.run(2)
+    for name in moved:
+        cluster[name].kill(empty_disk=True)
+    for name, other in ("b1", "b2"), ("b2", "b1"):  # each alone, so that neither gets the directory
+        reboot(cluster, [name], backups) if disks == "old" else cluster[name].boot()
+        cluster.run(5)
+        addresses = cluster[name].broker.addresses
+        assert addresses.own()[other] != addresses.all()[other] == moved[other]
+        cluster[name].kill()
+        assert addresses.others()[other] == [addresses.own()[other]]  # it may have gone back there: bug 546

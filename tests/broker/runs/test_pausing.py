@@ -122,14 +122,12 @@ def test_the_next_master_of_a_stalled_run_that_gave_its_seat_away_does_not_take_
     assert set(cluster["b1"].broker.cluster.directory.seats) == {other}
 
 
-@pytest.mark.parametrize("fault", ["is out", "refuses", "awaits reopening"])
+@pytest.mark.parametrize("fault", ["is out", "refuses"])
 def test_a_resumed_run_stalls_for_just_the_supplier_that_keeps_it_back(fault):
     cluster = Cluster()
     pause(cluster, run := under_way(cluster))
     if fault == "is out":
         cut(cluster, ["birch-1"])
-    elif fault == "awaits reopening":
-        cluster.hosts["birch-1"].agent._is_on_hold = lambda place: True
     else:
         cluster.hosts["birch-1"].refusal = lambda *_, **__: "it is not on offer to you"
     cluster.run(5)

@@ -67,20 +67,6 @@ def test_a_master_that_is_cut_off_shows_no_saved_step():
     assert cluster.rows(runs[0], master) == toys.lockstep(ring(1000))[: cancelled.saved_step + 1]
 
 
-def test_a_finished_run_is_served_by_its_last_replica_once_the_others_are_written_off():
-    cluster = Cluster()
-    runs = cluster.submit([ring()])
-    cluster.finish(runs)
-    cluster.run(1)
-    for machine in cluster.machines.values():
-        machine.kill()
-    cluster["b3"].boot()
-    assert not cluster.ask(rq.GetRows(runs[0])).refused  # it may have been deleted
-    cluster.demand(admin.Override(["b1", "b2"], accept_loss=True), who=OPERATOR)
-    assert cluster.status()[0].state == "finished"
-    assert cluster.rows(runs[0]) == toys.lockstep(ring())
-
-
 def strike(cluster, random):
     """One fault, and its undoing a little later."""
     machine = cluster[random.choice(sorted(cluster.machines))]

@@ -113,9 +113,9 @@ def test_a_run_that_waits_for_its_table_can_be_cancelled(cut_off_from_its_table)
     assert cluster.rows(run) == toys.lockstep(scenario)[: status.saved_step + 1] != []
 
 
-def test_a_run_whose_table_is_written_off_fails_and_says_so(cut_off_from_its_table):
+def test_a_run_whose_table_is_given_up_fails_and_says_so(cut_off_from_its_table):
     cluster, run, _, keepers = cut_off_from_its_table
-    assert "share a table" in cluster.demand(admin.Override(keepers, True), who=OPERATOR).text
+    assert "share a table" in cluster.demand(admin.GiveUp(keepers, True), who=OPERATOR).text
     [status] = cluster.finish([run], 60)
     assert status.state == "failed" and "input table was lost" in status.error
 
@@ -125,10 +125,11 @@ def test_a_run_whose_table_is_in_no_backup_fails_once_the_loss_is_accepted(cut_o
     for name in keepers:
         cluster[name].kill(empty_disk=True)
         cluster[name].boot()
-    cluster.until(lambda: cluster["b1"].logs.losses)
-    cluster.run(10)
+    cluster.run(15)
     assert not any(cluster[name].logs.ended(run) for name in cluster.live())
-    cluster.demand(admin.Override([], True), who=OPERATOR)
+    cluster.demand(admin.GiveUp(keepers, True), "b1", OPERATOR)
+    for name in keepers:
+        cluster[name].kill()
     cluster.run(10)
     [status] = cluster.finish([run], 60)
     assert status.state == "failed" and "input table was lost" in status.error

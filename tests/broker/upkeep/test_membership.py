@@ -3,11 +3,9 @@
 from collections import Counter
 
 import pytest
-from support import toys
 from support.front import OPERATOR, Cluster, batch_of, ring
 
 from convoy.broker.directory.batches import Batch
-from convoy.broker.upkeep import rereplication
 from convoy.log.model import DIRECTORY
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
@@ -76,7 +74,7 @@ def test_a_silent_broker_with_the_only_copies_is_not_forgotten():
     remove(cluster, "b2")
     cluster.run(30)
     assert "b2" in directory(cluster, "b1").brokers
-    assert "Bring back b2, or see what `convoy broker override b2`" in why_it_stays(cluster, "b2", "b1")
+    assert "Bring back b2, or see what `convoy broker give-up b2`" in why_it_stays(cluster, "b2", "b1")
     cluster["b2"].boot()
     cluster.until(lambda: "b2" in directory(cluster, "b1").removed)
     assert cluster["b1"].runs() == set(runs)
@@ -173,60 +171,16 @@ def test_a_replacement_that_would_stall_the_logs_waits_for_the_next(replicas, de
     assert states(cluster, runs, "b2") == {"running"}
 
 
-# Overrides
+# Giving brokers up
 
 
-@pytest.mark.parametrize("at", ["b3", "b4"])
-def test_a_former_member_with_an_old_copy_loses_to_a_member_that_it_never_heard_of(at, monkeypatch):
-    monkeypatch.setattr(rereplication, "_LOST_S", 3.0)
-    cluster = Cluster(brokers=4)
-    runs = finished(cluster, 4) + cluster.submit([ring(200)] * 4)
-    cluster.run(1)
-    kill(cluster, "b3")
-    cluster.until(lambda: "b4" in cluster["b4"].logs.members(DIRECTORY) and cluster["b4"].runs() == set(runs))
-    runs += finished(cluster, 4)
-    cluster.finish(runs)
-    kill(cluster, "b1", "b2")
-    cluster["b3"].boot()
-    cluster.run(5)
-    cluster.demand(admin.Override(["b1", "b2"], True), at, OPERATOR)
-    cluster.run(3)
-    assert not halted(cluster) and states(cluster, runs) == {"finished"}
-    assert cluster.rows(runs[5], "b3") == toys.lockstep(ring(200))
-
-
-def test_the_directory_goes_on_from_a_follower_that_has_more_than_the_last_member():
-    cluster = Cluster(brokers=5)
-    deleted = batch_of(finished(cluster, 2))
-    kill(cluster, "b3")
-    kept = batch_of(finished(cluster, 2))
-    cluster.demand(rq.Delete(deleted))
-    cluster.run(1)
-    kill(cluster, "b1", "b2")
-    cluster["b3"].boot()
-    cluster.run(5)
-    cluster.demand(admin.Override(["b1", "b2"], True), "b3", OPERATOR)
-    cluster.until(lambda: all(directory(cluster, name).removed == {"b1", "b2"} for name in cluster.live()))
-    assert [batch.id for batch in cluster.demand(rq.GetBatches(), "b3").batches] == [kept]
-
-
-def test_an_override_that_is_done_outlasts_a_crash():
-    cluster = Cluster()
-    kill(cluster, "b1", "b2")
-    cluster.run(3)
-    cluster["b3"].disk.sync_s = 0.5
-    cluster.demand(admin.Override(["b1", "b2"], True), "b3", OPERATOR)
-    kill(cluster, "b3")
-    cluster["b3"].disk.lose_power()
-    cluster["b3"].boot()
-    assert cluster["b3"].logs.written_off() == {"b1", "b2"}
-
-
-def test_a_broker_that_another_hears_is_not_written_off():
+def test_a_broker_that_another_hears_is_not_given_up():
     cluster = Cluster()
     cluster.network.cut(["b1"], ["b3"])
     cluster.run(5)
-    assert "b1 is up, as b2 hears it" in cluster.refusal(admin.Override(["b1"], True), "b3", OPERATOR)
+    for name in "b2", "b3":
+        assert isinstance(cluster.ask(admin.GiveUp(["b1"], True), name, OPERATOR), rq.Failure)
+    assert not directory(cluster, "b2").lost
 
 
 def test_runs_that_had_moved_to_a_lost_broker_are_named_and_fail_and_can_be_deleted():
@@ -239,13 +193,18 @@ def test_runs_that_had_moved_to_a_lost_broker_are_named_and_fail_and_can_be_dele
     assert lost > founded
     kill(cluster, "b2", "b3")
     cluster.run(3)
-    assert f"{len(lost)} runs" in cluster.demand(admin.Override(["b3"], True), who=OPERATOR).text
+    assert f"{len(lost)} runs" in cluster.demand(admin.GiveUp(["b3"], True), who=OPERATOR).text
     cluster.until(lambda: "b3" in directory(cluster, "b1").removed)
     assert states(cluster, lost) == {"failed"} and states(cluster, set(runs) - lost) == {"finished"}
     cluster.demand(rq.Delete(batch_of(runs)))
 
 
-def test_runs_that_had_moved_to_an_emptied_broker_halt_the_brokers_and_then_fail():
+def cannot_read(cluster, run):
+    reply = cluster.ask(rq.GetRows(run), "b1")
+    return isinstance(reply, rq.Failure) and not reply.refused
+
+
+def test_runs_that_had_moved_to_an_emptied_broker_stall_until_it_is_given_up():
     cluster = Cluster(brokers=2, replicas=1, witness=False)
     runs = finished(cluster, 8)
     replace(cluster, "b2", "b3")
@@ -253,33 +212,22 @@ def test_runs_that_had_moved_to_an_emptied_broker_halt_the_brokers_and_then_fail
     lost = cluster["b3"].runs()
     cluster["b3"].kill(empty_disk=True)
     cluster["b3"].boot()
-    cluster.until(lambda: halted(cluster))
-    cluster.demand(admin.Override([], True), "b1", OPERATOR)
+    cluster.run(20)
+    assert not cluster["b1"].logs.losses and all(cannot_read(cluster, run) for run in lost)
+    remove(cluster, "b3")
+    cluster.demand(admin.GiveUp(["b3"], True), "b1", OPERATOR)
+    kill(cluster, "b3")
     cluster.until(lambda: states(cluster, lost) == {"failed"})
     assert lost and states(cluster, set(runs) - lost) == {"finished"}
-
-
-def test_an_override_does_not_excuse_a_later_loss():
-    cluster = Cluster(brokers=2, replicas=1, witness=False)
-    for _ in range(2):
-        runs = finished(cluster, 4)
-        cut_hosts(cluster, True)
-        cluster["b2"].kill(empty_disk=True)
-        cluster["b2"].boot()
-        cluster.until(lambda: cluster["b1"].logs.losses, 20)
-        cluster.demand(admin.Override([], True), "b1", OPERATOR)
-        cut_hosts(cluster, False)
-        cluster.run(10)
-        assert states(cluster, runs) == {"failed", "finished"}
 
 
 # Lost disks after a founder was replaced
 
 
 @pytest.mark.parametrize("emptied", [("b1", "b2"), ("b4", "b5")], ids=["founders", "newcomers"])
-def test_one_override_ends_a_halt(emptied):
+def test_an_emptied_majority_halts_and_nothing_lets_it_go_on(emptied):
     cluster = Cluster()
-    runs = finished(cluster, 3)
+    finished(cluster, 3)
     replace(cluster, "b3", "b4")
     if "b5" in emptied:
         replace(cluster, "b2", "b5")
@@ -288,12 +236,10 @@ def test_one_override_ends_a_halt(emptied):
     for name in emptied:
         cluster[name].boot()
     cluster.until(lambda: halted(cluster), 20)
-    # An emptied newcomer does not know that it was added, and sends a client on to the next broker.
-    added = [name for name in cluster.live() if name in directory(cluster, name).brokers]
-    cluster.demand(admin.Override([], True), cluster.random.choice(added), OPERATOR)
-    cluster.until(lambda: all(cluster[name].broker.state == "up" for name in cluster.live()), 20)
     cluster.run(10)
-    assert not halted(cluster) and states(cluster, runs) == {"finished"}
+    for name in cluster.live():
+        assert "convoy broker recover" in cluster.ask(admin.Vouch(), name, OPERATOR).text
+    assert halted(cluster)
 
 
 @pytest.mark.parametrize("late_s", [0.5, 10])
@@ -354,26 +300,6 @@ def machines_of_each_log(cluster):
         for sites in [directory(cluster, name).machines()]
         for log in cluster[name].logs.names()
     }
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_logs_that_an_override_left_on_one_machine_spread_over_those_that_are_added(seed):
-    cluster = Cluster(seed, brokers=5, machine_of=lambda name: min(name, "b3"))
-    runs = finished(cluster, 8)
-    kill(cluster, "b1", "b2")
-    cluster.run(5)
-    cluster.demand(admin.Override(["b1", "b2"], True), "b3", OPERATOR)
-    cluster.run(10)
-    assert machines_of_each_log(cluster) == {(3,)}
-    for name, spread in ("b6", (1, 2)), ("b7", (1, 1, 1)):
-        cluster.demand(admin.AddBroker(name, f"{name}:443", name), who=OPERATOR)
-        cluster.run(5)
-        cluster.start_machine(name)
-        cluster.run(15)
-        assert machines_of_each_log(cluster) == {spread}
-    kill(cluster, "b3", "b4", "b5")
-    cluster.run(5)
-    assert states(cluster, runs) == {"finished"}
 
 
 def test_logs_spread_again_when_the_name_of_a_brokers_machine_is_corrected():

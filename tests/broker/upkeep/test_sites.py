@@ -19,6 +19,7 @@ from convoy.errors import Refused
 from convoy.log.model import DIRECTORY
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
+from convoy.wire.messages.receipts import Receipts
 
 THREE = {"b1": "x", "b2": "x", "b3": "y", "b4": "y", "b5": "z", "b6": "z"}
 
@@ -136,7 +137,11 @@ def test_a_loss_counts_though_the_broker_that_showed_it_falls_silent(rebooted):
     cluster["b4"].kill()
     reboot(cluster, rebooted)  # a new life voids every answer
     cluster.run(5)
-    assert any("b4 and b5 came back" in evidence for evidence in cluster["b1"].logs.losses)
+    assert any("b4 and b5 came back" in evidence for evidence in cluster["b5"].logs.losses)
+    for name in "b6", "b4":
+        cluster[name].boot()
+        cluster.run(10)
+        assert not any(cluster[each].logs.leads(run) for each in cluster.live())
 
 
 def test_a_site_that_is_being_retired_is_vital_while_it_has_a_majority():
@@ -148,7 +153,7 @@ def test_a_site_that_is_being_retired_is_vital_while_it_has_a_majority():
     assert "any one site" not in said.sentences()[0] and not said.sites["x"]
 
 
-def with_a_rebuilt_site_that_is_cut_off(founders, seed=0):
+def with_a_rebuilt_site_that_is_cut_off(founders, seed=0, has_run=False):
     cluster, first = Cluster(brokers=founders, seed=seed), ["b1", "b2", "b3"]
     for name in ["b4", "b5"][founders - 3 :]:
         cluster.demand(admin.AddBroker(name, f"{name}:443"), who=OPERATOR)
@@ -163,6 +168,7 @@ def with_a_rebuilt_site_that_is_cut_off(founders, seed=0):
     for name in first:
         cluster[name].disk.swap(Image())
         cluster[name].disk.lose_power()
+        cluster[name].disk.has_run = has_run
         cluster[name].boot()
     cluster.run(10)
     return cluster, runs
@@ -176,35 +182,38 @@ def test_a_rebuilt_site_that_cannot_reach_the_other_founders_founds_no_second_di
     assert all(cluster.rows(run, "b1") for run in runs)
 
 
-@pytest.mark.parametrize("at", ["b1", "b4"])
 @pytest.mark.parametrize("rebooted", [[], ["b4", "b5"]])
-def test_a_second_founding_displaces_nothing_and_the_operator_must_choose(at, rebooted):  # bug 760
+def test_a_second_founding_from_outdated_files_halts_itself_and_nobody_else(rebooted):  # bugs 760, 761
     cluster, runs = with_a_rebuilt_site_that_is_cut_off(3)
     cluster.demand(admin.SetSites({"b1": "p", "b2": "q", "b3": "r"}), "b1", OPERATOR)  # a use
+    receipt = cluster["b1"].broker.receipts.for_clients()
     reboot(cluster, rebooted)
-    cluster.network.heal()
-    for host in cluster.hosts.values():
-        host.blocked = set()
+    heal(cluster)
+    cluster["b4"].broker.receipts.check(Receipts([receipt]))
     cluster.run(15)
     assert not cluster.ask(rq.GetJob(runs[0]), "b1").refused  # so it does not call the run unknown
-    for _ in range(2):
-        assert "--keep" in cluster.refusal(admin.Override([], True), at, OPERATOR)
-    cluster.demand(admin.Override([], True, keep="b4"), at, OPERATOR)
-    cluster.run(20)
-    if cluster["b4"].logs.losses:  # a host has shown a receipt of the second directory
-        for accept in False, True:
-            cluster.demand(admin.Override([], accept), "b4", OPERATOR)
-        cluster.run(15)
-    assert [name for name, machine in cluster.machines.items() if machine.disk.undone] == ["b1", "b2", "b3"]
+    assert all(cluster[name].logs.losses for name in ("b1", "b2", "b3"))
+    assert not any(cluster[name].logs.losses for name in ("b4", "b5"))
+    assert rebooted or cluster.rows(runs[0], "b4")
+    for name in "b1", "b2", "b3":
+        cluster[name].kill(empty_disk=True)
+    for name in "b1", "b2", "b3":
+        cluster[name].boot()
+    cluster.run(30)
     assert all(cluster.rows(run, "b1") for run in runs)
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_brokers_serve_again_by_themselves_once_a_rebuilt_site_of_all_founders_is_heard(seed):  # bug 760
-    cluster, runs = with_a_rebuilt_site_that_is_cut_off(3, seed)
+def heal(cluster):
     cluster.network.heal()
     for host in cluster.hosts.values():
         host.blocked = set()
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_rebuilt_founders_that_have_run_found_nothing_and_serve_once_they_are_heard(seed):  # bug 760
+    cluster, runs = with_a_rebuilt_site_that_is_cut_off(3, seed, has_run=True)
+    assert not cluster.ask(rq.GetJob(runs[0]), "b1").refused and not cluster["b1"].logs.origin.founding
+    heal(cluster)
     cluster.run(30)
     assert all(cluster.rows(run, "b1") for run in runs)
 
@@ -234,26 +243,22 @@ def test_a_site_on_early_backups_catches_up_though_some_of_it_hears_the_others_l
     assert all(cluster.rows(run, "b1") for run in runs)
 
 
-def restore_and_put_off_calls(cluster, backups, first_call_s):
-    """A cut stands for the refusals, as simulated calls pass no screen. Callers dial once a second."""
-    founders = list(backups)
-    cluster.network.cut(founders, ["b4", "b5"])
-    reboot(cluster, founders, backups)
-    cluster.run(first_call_s)
-    while sum(cluster[name].broker.twins._startup_check.puts_off_caller() for name in founders):
-        cluster.run(1)
+def restore_and_cut_off(cluster, backups, seconds):
+    cluster.network.cut(list(backups), ["b4", "b5"])
+    reboot(cluster, list(backups), backups)
+    cluster.run(seconds)
 
 
 @pytest.mark.parametrize("hosts_are_late", [False, True])
 @pytest.mark.parametrize("first_call_s", [0, 1])
 @pytest.mark.parametrize("seed", range(3))
-def test_a_site_on_early_backups_notes_no_loss_while_it_puts_off_the_others_calls(
+def test_a_site_on_early_backups_notes_no_loss_before_the_others_have_called(
     seed, first_call_s, hosts_are_late
 ):  # bug 3500
     cluster, runs, backups = with_backups_from_before_two_sites(seed)
     for host in cluster.hosts.values():
         host.blocked = set(backups) if hosts_are_late else set()
-    restore_and_put_off_calls(cluster, backups, first_call_s)
+    restore_and_cut_off(cluster, backups, first_call_s)
     cluster.network.heal()
     for host in cluster.hosts.values():
         host.blocked = set()
@@ -265,7 +270,7 @@ def test_a_site_on_early_backups_notes_no_loss_while_it_puts_off_the_others_call
 @pytest.mark.parametrize("seed", range(3))
 def test_but_it_halts_if_those_never_call_again(seed):
     cluster, _, backups = with_backups_from_before_two_sites(seed)
-    restore_and_put_off_calls(cluster, backups, 0)
+    restore_and_cut_off(cluster, backups, 0)
     cluster.until(lambda: all(cluster[name].logs.losses for name in backups))
     assert all(cluster[name].logs.is_unvouched for name in backups)
 
@@ -275,7 +280,7 @@ def test_a_new_cluster_names_the_founder_that_it_waits_for(monkeypatch):
     monkeypatch.setattr(Cluster, "start_machine", lambda cluster, name: name == "b4" or start(cluster, name))
     cluster = Cluster(brokers=4)
     assert "waiting for b4" in cluster.ask(rq.GetStatus([]), "b1").text
-    cluster.demand(admin.Override(["b4"], True), who=OPERATOR)
+    start(cluster, "b4")
     cluster.run(5)
     finished(cluster, 1)
 
@@ -326,15 +331,16 @@ def test_runs_that_are_handed_to_a_new_broker_stay_in_all_sites():
     assert spreads(cluster) == {"xyz"}
 
 
-def test_of_two_sites_the_one_without_the_directory_goes_on_after_an_override():
+def test_of_two_sites_the_one_with_the_directory_goes_on_once_the_other_is_given_up():
     cluster = with_sites("xxxyyy")
     runs = finished(cluster, 12)
     assert spreads(cluster) == {"xxy", "xyy"} and cluster["b1"].logs.members(DIRECTORY) == ("b1", "b2", "b4")
     cluster.run(1)
-    kill(cluster, "b1", "b2", "b3")
-    assert "Never start b1, b2, b3" in cluster.demand(admin.Override(["x"], True), who=OPERATOR).text
+    kill(cluster, "b4", "b5", "b6")
+    cluster.run(4)
+    assert "refuses b4, b5, b6" in cluster.demand(admin.GiveUp(["y"], True), who=OPERATOR).text
     cluster.run(20)
-    assert {status.state for status in cluster.status(runs)} == {"finished"} and spreads(cluster) == {"yyy"}
+    assert {status.state for status in cluster.status(runs)} == {"finished"} and spreads(cluster) == {"xxx"}
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-"""A run that an override has lost passes for none that waits for its brokers."""
+"""A run whose brokers were given up passes for none that waits for its brokers."""
 
 import json
 
@@ -8,13 +8,13 @@ from support.waiting import until
 
 def test_commands_on_a_batch_say_that_its_runs_are_lost(lab):  # bug 560
     lab.fmu("m", [Y], step="R[2] = t;")
-    lab.up(brokers=4)
-    night = [lab.scenario(f"run{number}", {"a": "m"}, stop=0.1) for number in range(40)]
+    lab.up(brokers="2\nreplicas = 1")
+    night = [lab.scenario(f"run{number}", {"a": "m"}, stop=0.1) for number in range(8)]
     batch, later = (lab.convoy("submit", *night, "--id", "--wait").stdout.strip() for _ in "12")
-    gone = "broker-2", "broker-3", "broker-4"  # they have all the replicas of one run in four
+    gone = ["broker-2"]  # it has the only replica of every other run
     lab.fleet("kill", *gone)
-    override = "broker", "override", *gone, "--accept-loss", "--profile", lab.dir / "operator.toml"
-    until(lambda: not lab.convoy(*override).returncode)
+    give_up = "broker", "give-up", *gone, "--accept-loss", "--profile", lab.dir / "operator.toml"
+    until(lambda: not lab.convoy(*give_up).returncode)
 
     def states():
         return {

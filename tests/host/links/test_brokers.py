@@ -3,11 +3,9 @@
 import socket
 import tomllib
 
-import pytest
 import tomli_w
 from support import front
 from support.brokers import Cluster, until
-from support.losses import reopen_all
 
 from convoy.broker.upkeep.host_lists import HostLists
 from convoy.host.links.brokers import BrokerBook
@@ -73,18 +71,6 @@ def test_a_host_that_restarts_with_empty_data_finds_the_broker_that_replaced_tho
     cluster.fleet.kill("s-1")
     cluster.empty("s-1")
     cluster.fleet.start("s-1")
-    assert finishes(cluster)
-
-
-@pytest.mark.heavy
-def test_a_running_host_dials_a_removed_broker_that_a_restore_has_brought_back(lab):
-    cluster = Cluster(lab, 1)
-    cluster.back_up("broker-1")
-    cluster.fleet.kill(replace_the_founder(cluster))
-    cluster.restore("broker-1")
-    cluster.fleet.start("broker-1")
-    assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
-    reopen_all(lab.dir)
     assert finishes(cluster)
 
 

@@ -174,7 +174,7 @@ def test_an_edit_opens_nothing_on_other_hosts_before_a_look_at_the_folder(tmp_pa
 
     async def main():
         library = await opened(config)
-        watcher = PolicyWatcher(agent := Mock(on_hold=set(), config=config, library=library))
+        watcher = PolicyWatcher(agent := Mock(config=config, library=library))
         watcher.offer()
         put(config, "new")
         watcher._take(structs.replace(config, defaults=OPEN))
@@ -284,7 +284,7 @@ def test_older_terms_in_the_vault_open_nothing(tmp_path, monkeypatch, host):  # 
         older = path.read_bytes()
         await change(library, config, NARROW)
         await refresh_until(library, lambda: b"rival" not in path.read_bytes())
-        agent = Mock(on_hold=set(), config=config, library=library, statement=None)
+        agent = Mock(config=config, library=library, statement=None)
         PolicyWatcher(agent).offer()
         (record := closings.Closings()).take("s-1", agent.statement)
         library.close()
@@ -294,7 +294,7 @@ def test_older_terms_in_the_vault_open_nothing(tmp_path, monkeypatch, host):  # 
         put(config, "new")
         config.defaults = OPEN
         library = await opened(config)
-        PolicyWatcher(agent := Mock(on_hold=set(), config=config, library=library)).offer()
+        PolicyWatcher(agent := Mock(config=config, library=library)).offer()
         record.retire("s-1") if host == "revoked" else record.take("s-1", agent.statement)
         config.elsewhere = {"/".join(old): frozenset(record.terms_of("/".join(old)))}
         pin(library, old)
@@ -384,45 +384,6 @@ def test_a_replaced_build_stays_closed_if_its_host_is_revoked_before_it_opens_th
     until(lambda: current(lab) == [(new, 1)])
     assert lab.convoy("submit", lab.scenario("old", {"a": ("lag", f'version = "{old}"')})).returncode == 2
     assert lab.run({"a": "lag"})["a.y"][1] == 0.1
-
-
-def test_an_accepted_loss_opens_no_build_on_a_host_that_never_heard_of_its_closing(lab, tmp_path):  # bug 842
-    old = build(lab, 7)
-    lab.up(hosts=2)
-    pinning = lab.scenario("old", {"a": ("lag", f'version = "{old}"')})
-    brokers = [path.name for path in lab.dir.glob("nodes/broker-*")]
-    lab.fleet("kill", "s-2", *brokers)
-    for name in brokers:
-        shutil.copytree(lab.dir / "nodes" / name, tmp_path / "backups" / name)
-    lab.fleet("start", *brokers)
-    operator = "--profile", Fleet(lab.dir).operator_profile
-    file = lab.dir / "nodes/s-1/host.toml"
-    file.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", opening := file.read_text()))
-    until(lambda: not current(lab))
-    old_file = (model := lab.folder / "models/s/lag.fmu").read_bytes()
-    new = build(lab, 1)
-    file.write_text(opening)
-    until(lambda: current(lab) == [(new, 1)])
-    lab.run({"a": "lag"})
-    lab.fleet("kill", "s-1", *brokers)
-    for name in brokers:
-        shutil.rmtree(lab.dir / "nodes" / name)
-        shutil.copytree(tmp_path / "backups" / name, lab.dir / "nodes" / name)
-    shutil.rmtree(file.with_name("data"))
-    model.write_bytes(old_file)
-    lab.fleet("start", "s-2", *brokers)
-    until(lambda: lab.convoy("status") and "data lost" in lab.convoy("broker", "list", *operator).stdout)
-    until(lambda: lab.convoy("broker", "override", "--accept-loss", *operator).returncode == 0)
-    other = "--config", lab.dir / "nodes/s-2/host.toml"
-    until(lambda: "the brokers have lost data" in lab.convoy("host", "status", *other).stdout)
-    assert "the brokers have lost data" in " ".join(lab.convoy("host", "check", *other).stdout.split())
-    run = lab.submit(pinning)
-    lab.fleet("start", "s-1")
-    until(lambda: "the brokers have lost data" in lab.convoy("host", "status", "--config", file).stdout)
-    assert not any(hosts for _, hosts in current(lab))
-    assert lab.wait(run, lambda status: status["state"] != "running")["saved_step"] == -1
-    lab.convoy("host", "reopen", "lag", *other).check_returncode()
-    assert lab.columns(lab.submit(pinning))["a.y"][1] == pytest.approx(0.7)
 
 
 def test_a_host_that_a_roll_out_has_not_reached_takes_over_a_run_of_the_new_build(lab):  # bug 840

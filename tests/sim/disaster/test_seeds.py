@@ -1,8 +1,9 @@
-"""Random disasters must be noticed and overridden, and must fail once the brokers overlook a loss."""
+"""Random disasters must halt the logs, and must fail once the brokers overlook a loss."""
 
 import pytest
 
-from convoy.log.state import LogState
+from convoy.log.logs import Logs
+from convoy.log.merge import Merge
 from sim.disaster.story import Disaster
 from sim.faults import WIDER_FROM
 from sim.seeds import failure
@@ -18,6 +19,11 @@ def test_seeds_that_once_failed(seed):
     assert not failure(Disaster, seed)
 
 
+def test_some_halts_end_with_the_real_disks():
+    assert any(Disaster(seed).run().went_on for seed in range(50))
+
+
 def test_brokers_that_overlook_a_loss_are_caught(monkeypatch):
-    monkeypatch.setattr(LogState, "note_loss", lambda state, evidence: None)
+    monkeypatch.setattr(Merge, "_forgetful_majority", lambda merge, names: ())
+    monkeypatch.setattr(Logs, "was_saved", lambda logs, log, position: None)
     assert any("goes on without" in (failure(Disaster, seed) or "") for seed in range(50))

@@ -1,11 +1,10 @@
-"""One seed in which an operator removes, replaces, writes off and restores several brokers, under faults.
+"""One seed in which an operator removes, replaces, gives up and restores several brokers, under faults.
 
 Each act begins on a sound cluster, and must leave one. A finished run is lost only if no disk has it.
 """
 
 from contextlib import ExitStack
 from random import Random
-from typing import NamedTuple
 from unittest.mock import patch
 
 from support import toys
@@ -25,12 +24,6 @@ DAY_S = 86_400
 STEPS, TRICKLE_STEPS, LONG_STEPS = 3, 10, 600
 
 
-class Backup(NamedTuple):
-    disks: dict[str, Image]
-    finished: list[str]
-    deleted: list[str]
-
-
 class Operations:
     limits = ()
 
@@ -41,12 +34,14 @@ class Operations:
         count, witness = max(self.replicas + random.choice([0, 0, 1, 2]), 2), random.random() < 0.7
         self.begin(Cluster(random.getrandbits(64), count, self.replicas, witness))
         acts = [
-            self.remove_several, self.replace_beside_dead, self.write_off, self.lose_while_moving,
+            self.remove_several, self.replace_beside_dead, self.give_up_several, self.lose_while_moving,
             self.refill_in_turn, self.restore, self.restore, self.skew_clock,
         ]  # fmt: skip
         self.acts = random.choices(acts, k=random.randint(2, 4))
         # Drawn apart, so that a seed that once failed keeps its other acts.
-        self.acts += Random(f"{seed}").choice([[], [], [], [self.undo_time], [self.expire_under_any_clocks]])
+        self.acts += Random(f"{seed}").choice(
+            [[], [], [], [self.mislay_disks], [self.expire_under_any_clocks]]
+        )
         self.note(f"{count} brokers, {self.replicas} replicas, witness {witness}")
 
     def begin(self, cluster):
@@ -161,11 +156,6 @@ class Operations:
         self.names += new
         return new
 
-    def have_two(self):
-        if len(self.names) == 1:
-            self.add(1)
-            self.check_sound()
-
     def remove(self, name):
         self.names.remove(name)
         self.insist(admin.RemoveBroker(name))
@@ -256,20 +246,36 @@ class Operations:
             self.insist(admin.SetRetention(30), "a change beside the dead")
         self.scrap_once_removed(leaving, self.replicas // 2 + 1)
 
-    def write_off(self):
+    def spared_by_the_directory(self, names):
+        """As many of these as the directory can lose, with whichever members any broker thinks it has."""
+        alive = [name for name in self.names if self.cluster[name].process.alive]
+        sets = {each for name in alive for each in self.cluster[name].logs.member_sets(DIRECTORY)}
+        chosen = []
+        for name in names:
+            if all(2 * len({name, *chosen}.intersection(members)) < len(members) for members in sets):
+                chosen.append(name)
+        return chosen
+
+    def give_up_several(self):
+        """The directory keeps its majority, and runs may not. A survivor may lag."""
         cluster = self.cluster
-        self.have_two()
+        self.add(max(self.replicas + 2 - len(self.names), 0))
+        self.check_sound()
+        self.work()
         lagging = self.some(self.names, 0, 1) if self.replicas > 1 else []
+        victims = self.spared_by_the_directory(self.some([n for n in self.names if n not in lagging], 2, 4))
         for name in lagging:
             self.note(f"{name} is away")
             cluster[name].kill()
-            cluster.run(self.random.choice([1.0, LOST_S + 5]))
+            cluster.run(1.0)
             self.work()
-        self.lose(self.some([name for name in self.names if name not in lagging], 1, len(self.names) - 1))
+        self.lose(victims)
         for name in lagging:
             cluster[name].boot()
         cluster.run(8.0)
-        self.override()
+        if lagging:  # it may have no witness
+            self.insist(admin.Vouch())
+        self.give_up()
         self.add(max(self.replicas - len(self.names), 0))
 
     def lose_while_moving(self):
@@ -282,13 +288,13 @@ class Operations:
             self.insist(admin.RemoveBroker(name))
         self.cluster.run(self.random.uniform(0.0, 3.0))
         staying = [name for name in self.names if name not in leaving]
-        self.lose(self.some([name for name in self.names if name != staying[0]], 1, 3))
+        self.lose(self.spared_by_the_directory(self.some([n for n in self.names if n != staying[0]], 1, 3)))
         self.cluster.run(8.0)
         for name in leaving:
             if name in self.names and name in self.directory(staying[0]).removed:
                 self.cluster[name].kill()
                 self.names.remove(name)
-        self.override(at=staying[0])
+        self.give_up(at=staying[0])
         leaving = [name for name in leaving if name in self.names]
         self.names = [name for name in self.names if name not in leaving]
         self.add(max(self.replicas - len(self.names), 0))
@@ -303,12 +309,16 @@ class Operations:
             self.cluster[name].kill()
             self.names.remove(name)
 
-    def override(self, at=None):
+    def give_up(self, at=None):
         whole, lost = self.what_is_left()
-        statement = self.insist(admin.Override(self.lost, True), at=at).text
-        named = "".join(line for line in statement.splitlines() if "and fail" in line)
-        require(not lost or int("0" + named.partition(" ")[0]) >= len(lost), f"{lost} are lost: {statement}")
+        if names := [name for name in self.lost if name not in self.directory(at or self.up()).removed]:
+            statement = self.insist(admin.GiveUp(names, True), at=at).text
+            named = "".join(line for line in statement.splitlines() if "and fail" in line)
+            require(int("0" + named.partition(" ")[0]) >= len(lost), f"{lost} are lost: {statement}")
         self.disturb(self.names, spared=[at or self.names[0]])()
+        if not self.cluster.witness:  # a broker that has restarted waits for the word of the lost ones
+            self.cluster.run(3.0)
+            self.insist(admin.Vouch(), at=at)
         self.check_losses(whole, lost)
 
     def refill_in_turn(self):
@@ -326,104 +336,59 @@ class Operations:
             self.cluster[name].boot()
 
     def restore(self):
-        """Several brokers get old or empty disks, and another may be lost. One override ends any halt."""
+        """Several brokers get old or empty disks, and another may be lost. The directory can spare them."""
         cluster = self.cluster
-        self.have_two()
+        self.add(max(self.replicas + 2 - len(self.names), 0))
+        self.check_sound()
         backups = {name: cluster[name].disk.platter.copy() for name in self.names}
         if self.random.random() < 0.3:
             self.remove_several()
             self.check_sound()
-            self.have_two()
         self.work()
-        whole_disk, *others = self.random.sample(self.names, len(self.names))
-        victims = self.some(others, min(self.replicas, 2), len(others))
-        self.cut_power(victims)
+        victims = self.spared_by_the_directory(
+            self.some(self.names, min(2, len(self.names)), len(self.names))
+        )
+        self.lose(self.some(victims, 0, 1))
+        self.cut_power(victims := [name for name in victims if name not in self.lost])
         for name in victims:
             emptied = name not in backups or self.random.random() < 0.5
             self.note(f"{name} gets {'an empty' if emptied else 'an old'} disk")
             cluster[name].disk.swap(Image() if emptied else backups[name])
-        dead = self.some([name for name in others if name not in victims], 0, 1)
-        self.lose(dead)
-        whole, lost = self.what_is_left(directories=[name for name in self.names if name not in victims])
-        for name in victims:
             cluster[name].boot()
         cluster.run(15.0)
-        if dead:
-            self.insist(admin.Override(dead, True), at=whole_disk)
-            cluster.run(10.0)
-        if self.is_halted():
-            self.insist(admin.Override([], True))
-            cluster.run(10.0)
-        self.check_losses(whole, lost)
+        # One that is the only member of its logs may not know that it had any.
+        halted = [name for name in victims if cluster[name].logs.losses or self.replicas == 1]
+        self.lost = self.lost + halted
+        for name in halted:
+            cluster[name].kill()
+            self.names.remove(name)
+        cluster.run(4.0)
+        self.give_up()
         self.add(max(self.replicas - len(self.names), 0))
 
-    def undo_time(self):
-        """All go back to backups, maybe twice. Stores from all those times turn up later."""
-        cluster, random = self.cluster, self.random
-        self.check_long_run()
-        self.have_two()
-        times = [self.back_up()]
-        for _ in range(random.randint(1, 2)):
-            random.choice([self.remove_several, lambda: self.add(1), self.work])()
-            self.check_sound()
-            self.work()
-            times.append(self.back_up())
-        if len(times) > 2:
-            self.go_back(times[1])
-            times.append(self.back_up())
-        self.go_back(times[0])
-        written_off = cluster[self.up()].logs.written_off()
-        if strays := sorted({name for time in times for name in time.disks}.difference(self.names)):
-            name = random.choice(strays)
-            self.note(f"{name} is added again, on the disk that it had")
-            self.insist(admin.AddBroker(name, f"{name}:443", name))
+    def mislay_disks(self):
+        """Most of the directory's members start without their disks, as when no volume was mounted."""
+        cluster = self.cluster
+        members = cluster[self.up()].logs.members(DIRECTORY)
+        if len(members) == 1:
+            return
+        victims = self.some(list(members), len(members) // 2 + 1, len(members) - 1)
+        self.cut_power(victims)
+        disks = {name: cluster[name].disk.platter.copy() for name in victims}
+        for name in victims:
+            cluster[name].disk.swap(Image())
             cluster[name].boot()
-            self.names.append(name)
-            self.check_sound()
-        for _ in range(random.randint(1, 2)):
-            self.put_in(random.choice(times).disks)
-        for name in self.names:
-            require(cluster[name].logs.written_off() == written_off, f"{name} has an undone write-off")
-
-    def back_up(self):
-        disks = {name: self.cluster[name].disk.platter.copy() for name in self.names}
-        return Backup(disks, list(self.finished), list(self.deleted))
-
-    def go_back(self, backup):
-        self.cut_power(self.names)
-        self.names, self.finished, self.deleted = map(list, backup)
-        self.note(f"{self.names} are restored")
-        for name, image in backup.disks.items():
-            self.cluster[name].disk.swap(image)
-            self.cluster[name].boot()
-        self.wait(self.is_halted, "the halt")
-        self.cluster.run(8.0)
-        self.insist(admin.Override([], True))
-        self.cluster.run(3.0)
-        self.check_closed()
-        self.work()
-
-    def put_in(self, disks):
-        """More than a minority of a log's members may halt the brokers, but no disk's run is lost."""
-        cluster, names = self.cluster, [name for name in self.names if name in disks]
-        victims = self.some(names, min(len(names), 1), self.random.choice([1, len(self.names) - 1]))
-        self.note(f"{victims} get stores of an earlier generation")
+        cluster.run(20.0)
+        for request in admin.Vouch(), admin.GiveUp(victims, True), admin.SetRetention(None):
+            reply = self.ask(request)
+            require(
+                "convoy broker recover" in getattr(reply, "text", ""), f"{request} is answered by {reply}"
+            )
         self.cut_power(victims)
         for name in victims:
             cluster[name].disk.swap(disks[name])
-            cluster[name].disk.undone = []
-        whole, _ = self.what_is_left(directories=[name for name in self.names if name not in victims])
-        for name in victims:
             cluster[name].boot()
-        cluster.run(15.0)
-        if len(victims) > self.replicas // 2 and self.is_halted():
-            self.insist(admin.Override([], True))
-            cluster.run(10.0)
-        self.check_losses(whole, [])
-        self.check_closed()
-        self.cut_power([rebooted := self.up()])
-        cluster[rebooted].boot()
-        self.check_sound()
+        cluster.run(10.0)
 
     def skew_clock(self):
         """One broker's is wrong by more than the retention, while runs end and brokers come and go."""
@@ -498,23 +463,26 @@ class Operations:
 
     # Checks
 
-    def what_is_left(self, directories=None):
+    def what_is_left(self):
         """The finished runs that some disk has whole, and those of which none has anything."""
-        left = [self.directory(name) for name in directories or self.names]
-        self.finished = [run for run in self.finished if any(batch_of([run]) in d.batches for d in left)]
-        self.deleted = [b for b in self.deleted if any(None in d.deletions.get(b, ()) for d in left)]
         if self.long_run and not self.holders(self.long_run, self.names, Kind.JOB):
             self.long_run = None
         lost = [run for run in self.finished if not any(self.records(name, run) for name in self.names)]
-        return [run for run in self.finished if self.holders(run, self.names)], lost
+        return [
+            run for run in self.finished if any(self.cluster[n].logs.ended(run) for n in self.names)
+        ], lost
 
     def check_losses(self, whole, lost):
         runs = list(self.finished)
 
         def ended():
-            require(not self.is_halted(), "the brokers have halted after the override")
+            require(not self.is_halted(), "the brokers have halted")
             states = self.states(runs)
-            return states and set(states.values()) <= {"finished", "failed"} and states
+            directories = [self.directory(name) for name in self.names]
+            gone = set().union(*(each.leaving | each.removed for each in directories))
+            staying = [each for name, each in zip(self.names, directories, strict=True) if name not in gone]
+            is_settled = not any(each.lost & each.leaving for each in staying)
+            return is_settled and states and set(states.values()) <= {"finished", "failed"} and states
 
         if runs:
             states = []
@@ -540,16 +508,27 @@ class Operations:
             ends = {record.data for copy in copies for record, _ in copy if record.kind == Kind.END}
             require(len(ends) == 1, f"{status.id} has ended twice")
 
+    def wait_for_end(self, run):
+        self.wait(lambda: self.states([run]).get(run) in ("finished", "failed"), f"the end of {run}")
+        (status,) = self.insist(rq.GetStatus([run]), "its status").runs
+        require(
+            status.state == "finished" or "as an operator accepted" in status.error, f"{run}: {status.error}"
+        )
+        return status
+
     def check_long_run(self):
         if self.trickle:
             self.check_trickle()
         if run := self.long_run:
-            self.wait(lambda: self.states([run]) == {run: "finished"}, f"the end of {run}")
+            while self.wait_for_end(run).state == "failed":
+                successor = self.directory(self.up()).successors.get(run)
+                if not successor:  # no broker that is left knew its job to be saved
+                    self.long_run = None
+                    return
+                kept = self.cluster.rows(run, self.up())
+                require(kept == toys.lockstep(ring(LONG_STEPS))[: len(kept)], f"{run} has kept other rows")
+                self.long_run = run = successor
             require(self.cluster.rows(run, self.up()) == toys.lockstep(ring(LONG_STEPS)), "other rows")
-
-    def check_closed(self):
-        self.check_sound()
-        self.wait(lambda: not any(self.cluster[name].logs.open_generation for name in self.names), "closing")
 
     def check_sound(self):
         cluster = self.cluster

@@ -19,7 +19,7 @@ def test_seeds_that_once_halted_or_stalled_while_runs_were_admitted(seed):  # jo
 
 
 @pytest.mark.parametrize("seed", [546011, 546089])
-def test_one_override_covers_the_losses_of_many_sets_of_brokers(seed):  # bug 564
+def test_giving_up_once_covers_the_losses_of_many_sets_of_brokers(seed):  # bug 564
     assert not failure(Operations, seed)
 
 
@@ -29,14 +29,10 @@ def test_one_override_covers_the_losses_of_many_sets_of_brokers(seed):  # bug 56
         (plants.silence_counts_as_nothing_to_move, "remove_several", "was removed with"),
         (plants.a_change_ends_before_newcomers_have_the_log, "remove_several", "was removed with"),
         (plants.a_change_begins_whoever_has_recovered, "replace_beside_dead", "a change beside the dead"),
-        pytest.param(
-            plants.a_rescue_hears_only_the_candidates_members, "write_off", "denied", marks=pytest.mark.heavy
-        ),
+        pytest.param(plants.the_worst_copy_is_kept, "give_up_several", "were whole", marks=pytest.mark.heavy),
         (plants.a_merge_waits_for_every_set_that_there_ever_was, "refill_in_turn", "halted in vain"),
-        (plants.lost_runs_are_not_ended, "write_off", "the end of"),
+        (plants.lost_runs_are_not_ended, "give_up_several", "the end of"),
         (plants.the_date_alone_decides_the_retention, "expire_under_any_clocks", "deleted by the retention"),
-        (plants.generations_are_never_closed, "undo_time", "Violation"),
-        (plants.a_store_that_was_set_aside_is_never_read, "undo_time", "were whole"),
     ],
 )
 def test_a_planted_bug_is_caught(plant, act, words, monkeypatch):

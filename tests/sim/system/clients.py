@@ -28,8 +28,7 @@ class Clients:
         self.unanswered = 0  # of the requests that are repeated until they are answered
         self.late = 0  # copies that are still held back
         self.retention_days = None  # as the operator last set it
-        self.set_before_override = True  # that setting was answered before any override was sent
-        self._has_overridden = False
+        self.has_vouched = False  # which may have suspended that setting
         self._setting = False
 
     def _ask(self, request, then, who=CUSTOMER):
@@ -212,7 +211,6 @@ class Clients:
 
         def done():
             self.retention_days, self._setting = days, False
-            self.set_before_override = not self._has_overridden
 
         if not self._setting:
             days, self._setting = self._random.uniform(1, 100), True
@@ -227,28 +225,27 @@ class Clients:
     def operate(self, request, then=lambda: None):
         def answered(reply):
             self._note(f"{request}: {reply.text}")
-            if isinstance(reply, rq.Failure) and "add --without-hosts" in reply.text:
-                assert not request.without_hosts
-                self.operate(structs.replace(request, without_hosts=True), then)  # the lost ones are dead
-            else:
-                then()
+            then()
 
-        if not isinstance(request, admin.Override):
-            self._insist(request, answered, OPERATOR)
-            return
+        self._insist(request, answered, OPERATOR)
+
+    def vouch(self, then):
+        """Each broker has its own code, which the operator reads anew at every try."""
 
         def attempt():
-            """Its ticket is good at one broker only."""
             if self._cluster.live():
-                self._cluster.begin(request, self._random.choice(self._cluster.live()), OPERATOR).then(heard)
-            self._cluster.after(3.0, lambda: replies or attempt())
+                self._cluster.begin(admin.Vouch(), self._random.choice(self._cluster.live()), OPERATOR).then(
+                    heard
+                )
+            self._cluster.after(10.0, lambda: replies or attempt())
 
         def heard(reply):
-            if not replies and (not isinstance(reply, rq.Failure) or reply.refused):
+            if not replies and not isinstance(reply, rq.Failure):
                 replies.append(reply)
                 self.unanswered -= 1
-                answered(reply)
+                self._note(f"vouched: {reply.text}")
+                then()
 
-        replies, self._has_overridden = [], True
+        replies, self.has_vouched = [], True
         self.unanswered += 1
         attempt()

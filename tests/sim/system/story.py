@@ -403,7 +403,9 @@ class Story(Faults):
         """Hosts come back by themselves, if at all. Models go on misbehaving."""
         super().heal()
         if self.lost:
-            self.clock.after(5.0, self.clients.operate, admin.Override([self.lost], True))
+            self.clock.after(
+                5.0, self.clients.vouch, lambda: self.clients.operate(admin.GiveUp([self.lost], True))
+            )
 
     def wait(self, condition, describe, limit_s=PATIENCE_S):
         if not self.clock.run_until(condition, limit_s, 0.25):
@@ -449,11 +451,10 @@ class Story(Faults):
         require(
             self.checker.started_runs <= set(self.clients.runs), "a run that was not accepted has started"
         )
-        brokers = self.cluster.ask(rq.GetBrokers(), asked := self.random.choice(self.staying()))
-        overridden = self.brokers[asked].logs.overrides
-        if overridden and self.clients.set_before_override:
-            require(brokers.retention_days is None, "an override left the retention in force")
-        days = brokers.retention_days or (brokers.suspended_retention_days if overridden else None)
+        brokers = self.cluster.ask(rq.GetBrokers(), self.random.choice(self.staying()))
+        days = brokers.retention_days or (
+            brokers.suspended_retention_days if self.clients.has_vouched else None
+        )
         require(
             brokers.stale or days == self.clients.retention_days, "an earlier retention setting came back"
         )

@@ -146,11 +146,6 @@ def test_a_run_that_starts_before_it_is_opened_is_caught(monkeypatch):
     assert any("before it was opened" in (failure(Story, WAITING_FROM + n) or "") for n in range(10))
 
 
-def test_a_retention_that_outlives_an_override_is_caught(monkeypatch):
-    plants.a_retention_outlives_an_override(monkeypatch)
-    assert "left the retention in force" in next(violations(20, losing_a_broker))
-
-
 @pytest.mark.parametrize(
     ("plant", "aim"),
     [

@@ -16,7 +16,7 @@ from convoy.wire.link.enrolment import Invitation, join
 from convoy.wire.link.route import Route
 from convoy.wire.trust import authority, identity
 from convoy.wire.trust.authority import INTERMEDIATE_FILE, ROOT_KEY_FILE, Authority
-from convoy.wire.trust.handshake import Renew, WriteOff
+from convoy.wire.trust.handshake import Renew
 from convoy.wire.trust.identity import DAY_S, Certificate, Credentials, Denied, new_key, point_of
 
 
@@ -116,8 +116,6 @@ async def test_a_broker_of_a_void_intermediate_is_believed_by_nobody_who_has_hea
         ):
             with pytest.raises(Unavailable, match=r"broker stale .* was replaced"):
                 await connect(listener, dialler)
-        with pytest.raises(Unavailable, match="was replaced"):
-            server.hear(WriteOff("b", stale.certificate.der, stale.sign(WriteOff("b").statement)))
 
 
 @on_uvloop

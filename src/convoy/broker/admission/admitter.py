@@ -112,14 +112,12 @@ class Admitter:
         self._reviewed_s = self._proposed_s = cluster.tasks.now_s
         self._ended: dict[str, Stage] = {}  # that the directory has yet to hear of
         self._unasked: list[str] = []  # open runs whose turn in a `Glance` is yet to come
-        self._overrides = 0
         self._queue = 1.0  # times QUEUE_RUNS
         self._waiting: dict[str, Waiting] = {}  # by batch
 
     async def review(self) -> None:
-        cluster, directory, overrides = self._cluster, self._directory, self._cluster.logs.overrides
-        # Until an override is settled, a run that seems to wait may have a log somewhere.
-        if cluster.directory_log.epoch is None or directory.settled_overrides < overrides:
+        cluster, directory = self._cluster, self._directory
+        if cluster.directory_log.epoch is None:
             return
         batches = [batch for batch, each in directory.backlogs.items() if not each.is_over]
         self._waiting = {
@@ -129,8 +127,7 @@ class Admitter:
         if not batches:
             self._queue, self._reviewed_s = 1.0, cluster.tasks.now_s
             return
-        known = self._ended if overrides == self._overrides else {}
-        self._overrides, self._ended = overrides, {r: known[r] for r in known if self._is_open(r)}
+        self._ended = {run: stage for run, stage in self._ended.items() if self._is_open(run)}
         sights = await self._glance(batches)
         moves: defaultdict[str, Moves] = defaultdict(Moves)
         for batch, index in map(split, sorted({run for sight in sights for run in sight.saved})):
@@ -148,7 +145,7 @@ class Admitter:
                 batch, index = split(run)
                 moves[batch].ended[index or 0] = stage
             self._proposed_s = now_s
-            await cluster.directory_log.propose(Admitted(dict(moves), overrides))
+            await cluster.directory_log.propose(Admitted(dict(moves)))
 
     def _is_open(self, run: str) -> bool:
         return self._directory.stage(run) is Stage.OPEN

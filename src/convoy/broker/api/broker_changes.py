@@ -4,12 +4,15 @@ from collections.abc import Mapping
 
 from msgspec import structs
 
+from convoy.broker.base import halt
 from convoy.broker.cluster.config import check_location
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Proposal
 from convoy.broker.directory import answers, entries
 from convoy.broker.directory.entries import Location
+from convoy.broker.upkeep import lost_logs
 from convoy.errors import Refused
+from convoy.log.model import DIRECTORY
 from convoy.text import listed, quoted, suggestion
 from convoy.wire.link.route import split_address
 from convoy.wire.messages import admin
@@ -20,7 +23,7 @@ def add(cluster: Cluster, request: admin.AddBroker) -> Proposal:
     directory, name = cluster.directory, request.name
     location = _location(directory.brokers, request)
     check_location(name, location)
-    if name in directory.removed | directory.leaving | cluster.logs.written_off():
+    if name in directory.removed | directory.leaving:
         raise Refused(answers.removed_text(name))
     for other, known in directory.staying().items():
         if other != name and known.address == location.address:
@@ -54,6 +57,31 @@ def retire(cluster: Cluster, site: str) -> Proposal:
     if site not in sites:
         raise Refused(f"there is no site {quoted(site)}{suggestion(site, sites)}")
     return _leave(cluster, sites[site])
+
+
+async def give_up(cluster: Cluster, request: admin.GiveUp) -> Proposal:
+    """The directory has just shown that it has a majority without the brokers that are down or halted."""
+    directory, beats = cluster.directory, cluster.peers.beats
+    meanings = directory.sites() | {name: [name] for name in directory.brokers}
+    for each in request.brokers:
+        if each not in meanings:
+            require_broker(cluster, each)
+    names = sorted({name for each in request.brokers for name in meanings[each]})
+    lost = {*names, *directory.lost}
+    if up := [name for name in names if name in cluster.peers.ready() and name not in directory.leaving]:
+        raise Refused(f"{up[0]} is up; `convoy broker remove` loses nothing")
+    if 2 * len(lost.intersection(members := cluster.logs.members(DIRECTORY))) >= len(members):
+        raise Refused(f"the directory cannot do without {listed(names)}; {halt.RECOVER}")
+    if not directory.staying().keys() - lost:
+        raise Refused("no broker would be left; add another first, with `convoy broker add`")
+    others = directory.brokers.keys() - lost
+    if silent := sorted(name for name in others if name not in beats or beats[name].state == "data lost"):
+        raise Refused(f"{listed(silent)} must say what is left. Start each on its data, or give it up too")
+    statement = lost_logs.statement(directory, await lost_logs.find(cluster, lost))
+    if not request.accept_loss:
+        return Proposal(None, f"{statement}\nNothing was changed. To go ahead, repeat with --accept-loss.")
+    text = f"{statement}\nDone. The cluster refuses {listed(names)} for good; add new brokers instead."
+    return Proposal(entries.BrokersLost(tuple(names)), text)
 
 
 def set_sites(cluster: Cluster, sites: dict[str, str]) -> Proposal:
@@ -115,7 +143,7 @@ def _without(cluster: Cluster, names: list[str], before: dict[str, Location]) ->
 
 
 def _require_placeable(cluster: Cluster, brokers: dict[str, Location]) -> None:
-    """An override can leave a layout that has a problem, which may take several steps to mend."""
+    """Giving up brokers can leave a layout that has a problem, which may take several steps to mend."""
     before, after = cluster.topology(), cluster.topology(brokers)
     if after.problem() != before.problem() or after.replicas < before.replicas:
         after.check()

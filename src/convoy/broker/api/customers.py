@@ -141,7 +141,7 @@ class CustomerRequests:
     def _summarise(self, runs: list[str]) -> tuple[list[str], list[rq.Unlisted]]:
         """Of each large batch that is there whole, it leaves out the runs that the directory can count."""
         directory, logs, kept, unlisted = self._directory, self._cluster.logs, list[str](), []
-        if logs.losses or directory.settled_overrides < logs.overrides:  # its ends may have been undone
+        if logs.losses:
             return runs, []
         first = 0
         while first < len(runs):

@@ -32,7 +32,7 @@ from convoy.wire.trust.revocation import Holder
 T = TypeVar("T")
 
 _REDEEMING_S = 3.0  # a handshake has only a little longer
-_WHILE_HALTED = (rq.GetStatus, rq.GetBrokers, rq.GetTicket, admin.Override)
+_WHILE_HALTED = (rq.GetStatus, rq.GetBrokers, rq.GetTicket)
 
 
 def _asks_why(request: admin.AnyRequest) -> bool:
@@ -124,7 +124,7 @@ class Dispatcher:
             raise Unavailable("it is stopping")
         startup_check = await self._require_standing(who, request)
         doubt = await read_barrier.establish(self._cluster.directory_log, request, gone)
-        if doubt is None and not isinstance(request, admin.Override):
+        if doubt is None and not isinstance(request, admin.Vouch):
             await self._startup_check.find_shown_entries()
         # The majority may have come back meanwhile.
         startup_check = await self._require_standing(who, request) or startup_check
@@ -132,7 +132,7 @@ class Dispatcher:
         customer, customers, tickets = customer_of(who), self.customers, self._tickets
         match request:
             case rq.GetTicket():
-                issued = tickets.issue(request)
+                issued = tickets.issue()
                 issued.code_folders = self.operators.code_folders() if who.role == "operator" else []
                 return issued
             case rq.Submit():

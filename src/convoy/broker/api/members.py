@@ -168,7 +168,7 @@ class Membership:
                 admin.invitation_id(token), each.role, each.company, left, each.expires_unix_s
             )
             for token, each in identities.invitations.items()
-            if (left := identities.uses_left(token)) and each.expires_unix_s >= now_s and self._stands(each)
+            if (left := identities.uses_left(token)) and each.expires_unix_s >= now_s
         ]
         brokers = [
             admin.BrokerKey(name, held.expires_unix_s, held.intermediate, held.has_root)
@@ -177,10 +177,6 @@ class Membership:
             for name in sorted(self._directory.brokers)
         ]
         return admin.Members([members[key] for key in sorted(members)], invitations, brokers)
-
-    def _stands(self, invitation: entries.Invited) -> bool:
-        """What an override gave up may have been this invitation's withdrawal, or its last use."""
-        return invitation.waivers >= self._cluster.logs.waivers
 
     def withdraw(self, request: admin.Withdraw) -> Proposal:
         for token, invitation in self._directory.identities.invitations.items():
@@ -197,9 +193,9 @@ class Membership:
             raise Refused("an invitation must expire, and in the future; check the clocks")
         if request.lapse_s is not None and not (request.role == "host" and 0 < request.lapse_s < math.inf):
             raise Refused("only hosts can lapse, and after more than 0 minutes")
-        token, waivers = token_digest(request.token_sha256), self._cluster.logs.waivers
+        token = token_digest(request.token_sha256)
         terms = request.role, company, request.expires_unix_s, request.uses
-        return Proposal(entries.Invited(token, *terms, operator, waivers, request.lapse_s))
+        return Proposal(entries.Invited(token, *terms, operator, lapse_s=request.lapse_s))
 
     def revoke(self, operator: Identity, request: admin.Revoke) -> Proposal:
         company, name = check_name(request.company, "company"), request.name
@@ -249,10 +245,6 @@ class Membership:
         entry = entries.Enrolled(token_sha256, name, key_sha256, self._cluster.unix_s(), ticket)
         if not self._directory.identities.granted(entry) and not self._directory.identities.objection(entry):
             invitation = self._directory.identities.invitations[token_sha256]
-            if not self._stands(invitation):
-                raise Refused(
-                    "the brokers have lost data since the invitation; ask the operator for a new one"
-                )
             self._require_unused(invitation, name)
             await self._propose(entry, _ENROLLING_S)
         if holder := self._directory.identities.granted(entry):

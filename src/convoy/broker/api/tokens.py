@@ -20,9 +20,9 @@ class Tokens:
         self._cluster = cluster
 
     def find(self, sha256: str) -> Token | None:
-        """Unless it has ended. An accepted loss ends all, as it may have undone a revocation."""
+        """Unless it has ended."""
         made = self._cluster.directory.tokens.get(sha256)
-        if not made or made.waivers < self._cluster.logs.waivers:
+        if not made:
             return None
         return made.token if self._cluster.unix_s() < made.token.expires_at else None
 
@@ -54,4 +54,4 @@ class Tokens:
         if (sha256 := token_digest(request.token_sha256)) in self._cluster.directory.tokens:
             raise Refused(answers.TOKEN_EXISTS)
         token = Token(token_id(sha256), who, request.scope, now_s + request.days * DAY_S, request.label)
-        return Proposal(entries.TokenMade(sha256, token, self._cluster.logs.waivers))
+        return Proposal(entries.TokenMade(sha256, token))

@@ -15,12 +15,12 @@ from convoy.wire.messages.peers import (
     PeerMessage,
     Question,
     ReadArchived,
+    ReadEnded,
     ReadExchange,
     ReadInputs,
     ReadJob,
     ReadRows,
     ReadTable,
-    ReadUndone,
     State,
     Store,
 )
@@ -28,7 +28,7 @@ from convoy.wire.messages.peers import (
 # The log judges who is alive. A broker whose disk has failed passes for dead there, but still beats.
 # These count this broker's own ticks, so that a pause here is not held against others.
 _SILENT_TICKS, _FAILED_SILENT_TICKS = 10, 30
-_BULKY = (Store, ReadArchived, ReadExchange, ReadInputs, ReadJob, ReadRows, ReadTable, ReadUndone)
+_BULKY = (Store, ReadArchived, ReadEnded, ReadExchange, ReadInputs, ReadJob, ReadRows, ReadTable)
 
 
 class Peers:

@@ -8,9 +8,10 @@ from operator import itemgetter
 
 from convoy.broker.directory.directory_log import DirectoryLog
 from convoy.broker.directory.state import Directory
+from convoy.log.model import Position
 
-Rank = tuple[int, int, int]
-"""Of a list of brokers: its directory's settled overrides, and the position of its last change."""
+Rank = Position
+"""Of a list of brokers: where the directory has its last change."""
 
 
 class Addresses:
@@ -27,14 +28,10 @@ class Addresses:
         return {name: each.address for name, each in self._directory.brokers.items()}
 
     def rank(self) -> Rank:
-        return self._directory.settled_overrides, *self._directory_log.brokers_position
-
-    def _peers_lists(self) -> list[tuple[Rank, dict[str, str]]]:
-        """A list from before this directory's last override is old, or of a history that was given up."""
-        return [each for each in self._heard.values() if each[0][0] >= self._directory.settled_overrides]
+        return self._directory_log.brokers_position
 
     def all(self) -> dict[str, str]:
-        lists = sorted([*self._peers_lists(), (self.rank(), self.own())], key=itemgetter(0))
+        lists = sorted([*self._heard.values(), (self.rank(), self.own())], key=itemgetter(0))
         removed = self.removed()
         return {name: at for _, listed in lists for name, at in listed.items() if name not in removed}
 
@@ -51,7 +48,7 @@ class Addresses:
         }
 
     def removed(self) -> set[str]:
-        return self._directory.removed
+        return self._directory.removed | self._directory.lost
 
     def hear(self, peer: str, listed: dict[str, str], rank: Rank) -> bool:
         """True if that is news. Then call `have_changed`."""
@@ -64,7 +61,7 @@ class Addresses:
     def have_changed(self) -> bool:
         """Since the last call. The lists are merged only if one of them is new."""
         directory = self._directory
-        sources = self.rank(), {**directory.brokers}, {*directory.removed}
+        sources = self.rank(), {**directory.brokers}, self.removed()
         if sources == self._last_sources:
             return False
         before, self._last_sources = self._last, sources

@@ -68,5 +68,8 @@ class Clock:
 
     def machines(self) -> dict[str, str]:
         """The machine of each broker whose clocks count."""
-        written_off = self._logs.written_off()
-        return {name: at.machine for name, at in self._directory.brokers.items() if name not in written_off}
+        return {
+            name: at.machine
+            for name, at in self._directory.brokers.items()
+            if name not in self._directory.lost
+        }

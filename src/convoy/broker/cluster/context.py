@@ -53,13 +53,9 @@ class Cluster:
         return not heard and not self.masters.hosts.reachable(supplier)
 
     def topology(self, brokers: Mapping[str, Location] | None = None) -> Topology:
-        """Of the brokers that stay, or of these, less any that are written off."""
-        written_off, brokers = self.logs.written_off(), brokers or self.directory.staying()
-        return topology_of({n: each for n, each in brokers.items() if n not in written_off}, self.replicas)
+        """Of the brokers that stay, or of these."""
+        return topology_of(brokers or self.directory.staying(), self.replicas)
 
     def machines(self) -> dict[str, str]:
         """The machine of each broker that logs may be placed on."""
-        written_off = self.logs.written_off()
-        return {
-            name: machine for name, machine in self.directory.machines().items() if name not in written_off
-        }
+        return self.directory.machines()

@@ -4,8 +4,6 @@ The client first gets a ticket, and puts it on every copy. A broker works out wh
 to refuse, and proposes that to the directory. The first proposal for a ticket counts, and every broker
 answers with that one. A ticket is void once another request on its subject has been decided, so a request
 that its caller gave up on cannot undo a later one.
-
-An override is for when the directory can decide nothing. The broker that issued its ticket decides it alone.
 """
 
 from collections.abc import Awaitable, Callable, Mapping
@@ -23,7 +21,6 @@ from convoy.wire.trust.identity import Identity
 
 _MAX_TEXT_LENGTH = 8000
 _MAX_SUBJECT_LENGTH = 400
-_LOCAL_LIFE_S = 10.0  # shorter than a client waits before it gives up
 
 
 class Proposal(NamedTuple):
@@ -43,18 +40,9 @@ class Tickets:
     def __init__(self, cluster: Cluster, random: Random) -> None:
         self._cluster = cluster
         self._random = random
-        self._local: dict[str, float] = {}  # when each expires
-        self._local_outcomes: dict[str, Outcome] = {}
 
-    def issue(self, request: rq.GetTicket) -> rq.Issued:
-        cluster, nonce = self._cluster, f"{self._random.getrandbits(96):024x}"
-        if request.local:
-            if cluster.name not in cluster.directory.brokers and len(cluster.peers.beats) > 1:
-                raise Unavailable("it has not been added yet, so the others may not hear of an override")
-            now_s = cluster.tasks.now_s
-            self._local = {each: until_s for each, until_s in self._local.items() if until_s > now_s}
-            self._local[nonce] = now_s + _LOCAL_LIFE_S
-        return rq.Issued(rq.Ticket(nonce, cluster.directory.version))
+    def issue(self) -> rq.Issued:
+        return rq.Issued(rq.Ticket(f"{self._random.getrandbits(96):024x}", self._cluster.directory.version))
 
     async def decide(
         self, who: Identity, request: rq.Change, prepare: Callable[[], Awaitable[Proposal]]
@@ -78,28 +66,6 @@ class Tickets:
                 raise Overtaken
         raise Unavailable("the request is so old that the brokers no longer know what became of it")
 
-    async def decide_here(
-        self, request: rq.Change, prepare: Callable[[], Awaitable[Callable[[], str]]]
-    ) -> str:
-        """Like `decide`, for a local ticket. `prepare` gives the action, which gives the text."""
-        nonce = _ticket_of(request).nonce
-
-        def is_open() -> bool:
-            if nonce in self._local_outcomes:
-                return False
-            if self._local.get(nonce, 0.0) <= self._cluster.tasks.now_s:
-                raise Unavailable("another broker has the request in hand, or it came too late")
-            return True
-
-        try:
-            if is_open():
-                act = await prepare()
-                if is_open():
-                    self._local_outcomes[nonce] = Outcome(act(), refused=False)
-        except Refused as error:
-            self._local_outcomes.setdefault(nonce, Outcome(str(error), refused=True))
-        return _told(self._local_outcomes[nonce])
-
 
 def _ticket_of(request: rq.Change) -> rq.Ticket:
     if request.ticket is None:
@@ -122,7 +88,9 @@ def _subject(who: Identity, request: rq.Change, known: Mapping[str, batches.Batc
             batch = batches.split(request.target)[0]
             company = known[batch].customer if who.role == "operator" and batch in known else who.company
             return f"{company}: batch {batch}"
-        case admin.AddBroker() | admin.RemoveBroker() | admin.SetSites() | admin.RetireSite():
+        case (
+            admin.AddBroker() | admin.RemoveBroker() | admin.SetSites() | admin.RetireSite() | admin.GiveUp()
+        ):
             return "brokers"
         case admin.Invite() | admin.Revoke():
             return f"members of {request.company}"

@@ -16,8 +16,8 @@ async def establish(
     directory_log: DirectoryLog, request: admin.AnyRequest, gone: Callable[[], bool]
 ) -> Unavailable | None:
     """None once the directory is current. Otherwise why not, which is raised unless the request bears it."""
-    if isinstance(request, admin.Override):
-        return None  # the request for its ticket has just tried, on this broker
+    if isinstance(request, admin.Vouch):
+        return None  # it may be what the directory is waiting for
     doubt = None
     try:
         await directory_log.catch_up()
@@ -37,5 +37,5 @@ def bears_doubt(request: admin.AnyRequest) -> bool:
         case rq.GetBrokers():
             return not request.current
         case rq.GetTicket():
-            return request.local
+            return request.may_be_stale
     return False

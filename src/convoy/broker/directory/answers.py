@@ -1,7 +1,7 @@
 """What a request's caller is told, worked out at the place in the directory's log where it is applied.
 
 A broker checks a request before its entry is ordered. Another request on the same subject then voids it, but
-the retention, the archivist and a write-off have no tickets, and their entries can come between.
+the retention, the archivist and the removal of brokers have no tickets, and their entries can come between.
 """
 
 import time

@@ -91,7 +91,7 @@ class Backlog:
                 self.move(each, Stage.DROPPED)
 
     def forget_ends(self) -> None:
-        """An override may have undone any."""
+        """See `overridden`."""
         for end in Stage.FINISHED, Stage.WARNED, Stage.FAILED, Stage.CANCELLED:
             for index in self.at(end):
                 self.move(index, Stage.OPEN)

@@ -17,9 +17,11 @@ from convoy.broker.directory.entries import (
     BrokerAdded,
     BrokerLeaving,
     BrokerRemoved,
+    BrokersLost,
     Deleted,
     Location,
     LogsFound,
+    LogsLost,
     Paused,
     SitesSet,
     TakenIn,
@@ -44,7 +46,12 @@ class BatchRecords:
         self.brokers_version = 0
         self.leaving: set[str] = set()
         self.removed: set[str] = set()
-        self.settled_overrides = 0
+        self.lost: set[str] = set()  # brokers that an operator has given up. They are leaving, or removed
+        self.lost_version = 0  # of the entry that last added to them
+        self.keepers: dict[str, str] = {}  # these two are as in `LogsLost`
+        self.cut_short: set[str] = set()
+        self.successors: dict[str, str] = {}  # by such a run: the run that goes on from its rows
+        self.settled_overrides = self.retention_overrides = 0  # see `overridden`
         self.counted_out: set[str] = set()  # removed brokers on which no later batch may have been placed
         self.batches: dict[str, Batch] = {}  # oldest first; a deleted one stays, without its details
         # Frees the disks of old batches, a gain that was not measured. Off, as a deletion cannot be undone.
@@ -57,7 +64,7 @@ class BatchRecords:
         self.may_lack_batches = False  # which the archive has
         self.before_override: set[str] = set()  # the batches that may be older than those
         self._unread_since = 0  # a version
-        self._retention_overrides = 0
+        self.is_retention_suspended = False
         self.running_time = RunningTime()
         self.cancellations: dict[str, dict[int | None, Act]] = {}  # by batch and run; None for all its runs
         self.deletions: dict[str, dict[int | None, Act]] = {}
@@ -71,9 +78,10 @@ class BatchRecords:
 
     # Batches
 
-    def retention_in_force(self, overrides: int) -> float | None:
-        """None if an override has come since it was set, as that may have undone a later setting."""
-        return self.retention_days if overrides <= self._retention_overrides else None
+    @property
+    def retention_in_force(self) -> float | None:
+        """None if an operator has vouched since it was set, as a later setting may have been lost."""
+        return None if self.is_retention_suspended else self.retention_days
 
     def batch_of_key(self, customer: str, key: str) -> Batch | None:
         return self.batches.get(self._by_key.get((customer, key), ""))
@@ -117,6 +125,12 @@ class BatchRecords:
             return Stage.OPEN
         return Stage(backlog.stages[index])
 
+    def has_waiting_successor(self, batch: str) -> bool:
+        """Whether a run may still have to copy from the logs of this batch, which must then stay."""
+        heirs = (new for old, new in self.successors.items() if batches.split(old)[0] == batch)
+        under_way = Stage.WAITING, Stage.ADMITTED, Stage.OPEN
+        return any(self.log_fate(run) == "committed" and self.stage(run) in under_way for run in heirs)
+
     def cancellation(self, run: str) -> Act | None:
         return _first_act(self.cancellations, run)
 
@@ -134,11 +148,11 @@ class BatchRecords:
             [run for index, run in enumerate(batch.run_ids()) if index not in deleted] if batch.packed else []
         )
 
-    def logs_of(self, batch: Batch, waiting: bool = False) -> list[str]:
-        """Those of its runs, tables and parts that are not deleted. `waiting` adds runs that have none."""
+    def logs_of(self, batch: Batch) -> list[str]:
+        """Those of its runs, tables and parts that are not deleted."""
         if batch.id in self.seals:
             return []
-        if (backlog := self.backlogs.get(batch.id)) and not waiting:
+        if backlog := self.backlogs.get(batch.id):
             indexes = (i for i, stage in enumerate(backlog.stages) if Stage.ADMITTED <= stage < Stage.DELETED)
             return [*batch.table_ids(), *(batches.run_id(batch.id, index) for index in indexes)]
         return [*batch.table_ids(), *self.runs_of(batch)] if batch.packed else []
@@ -169,7 +183,7 @@ class BatchRecords:
                 if self.stage(run) < Stage.ADMITTED:
                     batch, index = batches.split(run)
                     self.backlogs[batch].move(index or 0, Stage.ADMITTED)
-        elif entry.overrides >= self.settled_overrides:
+        elif entry.overrides is None or entry.overrides >= self.settled_overrides:
             for batch, moves in entry.moves.items():
                 if backlog := self.backlogs.get(batch):
                     # A broker's removal counts only the logs that were admitted before it began to leave.
@@ -184,6 +198,8 @@ class BatchRecords:
             self._abandoned.add(batch.id)  # its client tries again, and the disks are then looked at afresh
         elif self._by_key.setdefault((batch.customer, batch.key), batch.id) == batch.id:
             self.batches[batch.id] = batch
+            if batch.continues:
+                self.successors[batch.continues] = batches.run_id(batch.id, 0)
             if batch.later:
                 self.backlogs[batch.id] = Backlog(batch)
         else:
@@ -287,8 +303,22 @@ class BatchRecords:
         """The machine of each broker that is to hold logs."""
         return {name: each.machine for name, each in self.staying().items()}
 
-    def _change_brokers(self, entry: BrokerAdded | BrokerLeaving | BrokerRemoved | SitesSet) -> None:
-        if isinstance(entry, BrokerAdded):
+    def _lose_logs(self, entry: LogsLost) -> None:
+        """The first choice stands, so that no log is rebuilt on two brokers."""
+        for log, keeper in entry.keepers.items():
+            self.keepers.setdefault(log, keeper)
+        self.cut_short.update(entry.cut_short)
+
+    def _change_brokers(
+        self, entry: BrokerAdded | BrokerLeaving | BrokerRemoved | BrokersLost | SitesSet
+    ) -> None:
+        if isinstance(entry, BrokersLost):
+            if self.staying().keys() - entry.names:
+                self.lost |= self.brokers.keys() & entry.names
+                self.leaving |= self.brokers.keys() & entry.names
+                self.lost_version = self.brokers_version
+                self.keepers = {}  # logs that were rebuilt before may have moved on, and be lost anew
+        elif isinstance(entry, BrokerAdded):
             if entry.name not in self.removed | self.leaving:
                 self.brokers[entry.name] = entry.location
         elif isinstance(entry, BrokerLeaving):

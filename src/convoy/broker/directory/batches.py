@@ -74,6 +74,7 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
     parts: int = 0  # that hold those runs' jobs. Their logs follow the tables', and are treated like them.
     cold: bool = False  # no earlier run's rows serve its runs as guesses
     is_recovered: bool = False  # from an earlier cluster, so its submitter may have no key in this one
+    continues: str = ""  # a run that lost its brokers. This batch's only run goes on from that one's rows
 
     @property
     def details(self) -> Details:

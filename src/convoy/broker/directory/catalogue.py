@@ -198,14 +198,9 @@ class Catalogue:
         The known current version stays so while any host calls it current, so that hosts that disagree
         (in the middle of a roll-out, or on two platforms) do not make it flap. If all those hosts
         are draining, it yields to the same build on a host that would take a run.
-        A build that is hidden after a loss counts as not on offer, so the directory does not learn it.
         """
         known = self._recorded(model)
         votes, offered = self._current.get(model), self._offered.get(model, Counter())
-        supplier, _, name = model.partition("/")
-        if votes and (hidden := self.statements.hidden(supplier)):
-            held = Counter({v: n for v, n in offered.items() if f"{name}/{self._build(v)}" in hidden})
-            votes, offered = votes - held, offered - held
         if votes and known and model in self._stand_ins:
             votes = votes - self._outdated(model, self._build(known[0]))
         if votes and len(votes) > 1:  # a host with a closed build's file must not close the model
@@ -285,12 +280,9 @@ class Catalogue:
             sorted(self._known.keys() | self._current.keys()),
             functools.cache(self.statements.held),
         )
-        hidden_of = functools.cache(self.statements.hidden)
 
         def is_open(model: str) -> bool:
             supplier, _, name = model.partition("/")
-            if name in hidden_of(supplier):
-                return False
             if (held := held_by(supplier)) is not None and name not in held:
                 return False  # no host holds it any more, so nobody could take back what it last allowed
             return any(admits(model, version) for version in self.versions(model)[:1])

@@ -2,7 +2,6 @@
 
 A closing is terms that hold for a subject on all the supplier's hosts. A subject is a model, or one of its
 builds as `MODEL/SHA256`. Only two acts lift a closing: an edit of the file that made it, and `reopen`.
-An accepted loss may have undone any closing, so each subject is then on hold until it is reopened.
 """
 
 from collections import Counter
@@ -11,7 +10,6 @@ from typing import NamedTuple
 
 from msgspec import msgpack, structs
 
-from convoy.broker.directory.holds import Holds
 from convoy.wire.messages.access_policy import Position, Statement, Terms, model_of, unlimited
 
 # Of the subjects that no host has any more, the newest are kept. One that is forgotten is not opened by that:
@@ -44,7 +42,6 @@ class Closings:
     def __init__(self) -> None:
         self.statements: dict[str, Statement] = {}  # by host
         self.short_lived: set[str] = set()  # of those hosts
-        self.holds = Holds()
         self.by_subject: dict[str, dict[Closing, _Made]] = {}
         self.position: Position = (0, 0)  # of the entry that is being applied, or last was
         self.holders: Counter[str] = Counter()  # by subject: how many statements name it
@@ -56,11 +53,6 @@ class Closings:
     def lasting(self) -> list[str]:
         """The hosts that may be waited for."""
         return sorted(self.statements.keys() - self.short_lived)
-
-    @property
-    def known_hosts(self) -> set[str]:
-        """With those that have left."""
-        return {*self.statements, *self._left}
 
     def terms_of(self, subject: str) -> list[Terms]:
         return list(dict.fromkeys(each.terms for each in self.by_subject.get(subject, ())))
@@ -89,24 +81,12 @@ class Closings:
         same = statement.subjects.items() & last.subjects.items()
         return dict(same).keys() - dict(_changes(last, statement)).keys()
 
-    def hold_all(self, losses: int, besides: Iterable[str] = ()) -> None:
-        subjects = {*self.holders, *self.by_subject, *besides}
-        self.holds.begin(losses, self.position, subjects, self.statements, self.known_hosts)
-
-    def hold_unknown(self, host: str, statement: Statement, doubts_new_hosts: bool) -> None:
-        """Call it before `take`."""
-        last = self.statements.get(host) or self._left.get(host, Statement(0, {}))
-        known = {*self.holders, *self.by_subject}
-        suspects = self.holds.suspects(statement, known, self.statements) if doubts_new_hosts else set()
-        self.holds.meet(host, statement, last.revision, known, self.position, suspects)
-
     def take(self, host: str, statement: Statement) -> None:
         """Closes first, so that a build which is replaced opens with nothing that this statement lifts."""
         before = self.statements.get(host, Statement(0, {}))
         changes, new = dict(_changes(before, statement)), list(self.new_in(host, statement))
         replaced = set(filter(changes.get, statement.builds)) - self._said_before_leaving(host, statement)
         self._left.pop(host, None)
-        self.holds.note_changes(host, changes)
         self.set_statement(host, statement)
         for subject, terms in new:
             self.close(subject, host, terms)
@@ -123,8 +103,6 @@ class Closings:
         for label, known in statement.reopened.items():
             if label in files and before.reopened.get(label) != known:
                 self._reopen(label, host, known)
-        for subject, known in statement.released.items():
-            self.holds.release(subject, host, known)
         self.forget_oldest()
 
     def retire(self, host: str) -> None:
@@ -157,7 +135,6 @@ class Closings:
         for other in sorted(file for file in files - {label} if model_of(file) == model):
             self._pass_on(other, host)
         own = self.statements[host].terms.get(model, Terms())
-        self.holds.release(label, host, known)
         for subject in model, label:
             seen = (each for each, when in self.by_subject.get(subject, {}).items() if when.position <= known)
             self.lift(subject, [each for each in seen if subject == label or not own.is_within(each.terms)])
@@ -207,8 +184,6 @@ class Closings:
             oldest = next(iter(self._unheld))
             size_bytes -= self._unheld.pop(oldest)
             del self.by_subject[oldest]
-            self.holds.since.pop(oldest, None)
-            self.holds.unknown.discard(oldest)
             for host, last in list(self._left.items()):
                 if oldest in last.terms or oldest in last.builds:
                     del self._left[host]  # nobody has lifted this closing, so it must be able to come back

@@ -11,16 +11,12 @@ from convoy.broker.base.peers import Peers
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.base.tasks import Future, Signal, Tasks
 from convoy.broker.directory.entries import (
-    Adopted,
     AnyEntry,
     Archived,
     Booted,
-    Counted,
     Deleted,
     Effect,
-    GenerationBegun,
     Kept,
-    Met,
     Retention,
     Vouched,
 )
@@ -28,7 +24,6 @@ from convoy.broker.directory.state import Directory
 from convoy.errors import Refused, Unavailable
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY, START
-from convoy.wire.messages.access_policy import FIRST_GENERATION, GenerationId
 from convoy.wire.messages.peers import Propose
 
 log = logging.getLogger(__name__)
@@ -72,17 +67,12 @@ class DirectoryLog:
         self._peers = peers
         self._tasks = tasks
         self._applied = applied
-        self._is_used = False  # by a client or a host
         self._changed = Signal(tasks)
-        self._begun: tuple[int | None, GenerationId] | None = None  # the epoch in which it appended that
         self._next_round: Future[str | None] | None = None  # of catching up, until it begins
 
     def follow(self) -> list[Effect]:
         """Apply the entries that have been saved since the last call."""
-        if self._logs.overrides and self._is_rewritten():
-            log.warning("an override has undone entries of the directory; reading it again")
-            self._directory.clear()
-            self.brokers_position = self.results_position = self.vouched_position = START
+        self._directory.past = self._logs.past
         effects, before = [], self._directory.version
         while records := self._logs.read_from(DIRECTORY, self._directory.version + 1, _READ_BYTES):
             for record in records:
@@ -90,7 +80,6 @@ class DirectoryLog:
                     return []  # it might misread the rest, and its broker is about to end
                 self._directory.epoch = record.epoch
                 entry = _decode(record.data)
-                self._is_used |= not isinstance(entry, Adopted | Booted | Counted | Met)
                 if effect := self._directory.apply(record.index, entry):
                     effects.append(effect)
                 if isinstance(effect, Archived | Deleted | Kept | Retention | Booted):
@@ -99,44 +88,15 @@ class DirectoryLog:
                     self.vouched_position = record.epoch, record.index
                 if self._directory.brokers_version == record.index:
                     self.brokers_position = record.epoch, record.index
-        if not self._is_used and self._logs.last_index(DIRECTORY, _ENTRY_KIND) <= self._directory.version:
-            self._logs.unused_through = self._logs.saved_index(DIRECTORY)
-        else:
-            self._logs.unused_through = 0
         if self._directory.version != before:
             self._applied(effects)
             self._changed.fire()
         return effects
 
-    def _is_rewritten(self) -> bool:
-        """Whether the last entry that was applied here has left the log."""
-        version = self._directory.version
-        records = self._logs.read_from(DIRECTORY, version, 1)
-        return version > 0 and [(each.index, each.epoch) for each in records] != [
-            (version, self._directory.epoch)
-        ]
-
     def lead(self, epoch: int | None) -> None:
         self.follow()
         self.epoch = epoch
         self._changed.fire()
-
-    @property
-    def generation(self) -> GenerationId:
-        """This store's, which the directory may not have reached. Those of 0.5.0 count as the first."""
-        current = self._logs.lineage.current
-        return (current.number, current.nonce) if current.nonce else FIRST_GENERATION
-
-    def note_generation(self) -> None:
-        """The master saves the start of one, before any other entry."""
-        begun = self.epoch, self.generation
-        if (
-            self.epoch is not None
-            and self.generation != self._directory.suppliers.generation
-            and begun != self._begun
-        ):
-            entry = msgspec.msgpack.encode(GenerationBegun(self.generation, awaits_reopen=True))
-            self._begun = begun if self._logs.append(DIRECTORY, _ENTRY_KIND, 0, entry) else None
 
     async def reach(self, version: int, timeout_s: float) -> bool:
         return await self._changed.until(lambda: self._directory.version >= version, timeout_s)
@@ -163,7 +123,13 @@ class DirectoryLog:
                 break
             await self._tasks.sleep(_RETRY_S)
         waiting_for = ", ".join(self.lacking()) or "a new master"
-        raise Unavailable(f"a majority of the brokers is out of reach; waiting for {waiting_for}")
+        text = f"a majority of the brokers is out of reach; waiting for {waiting_for}"
+        members = self._logs.members(DIRECTORY)
+        if sum(name in self._peers.beats for name in members) < majority(members):
+            text += f". If those are gone for good, {halt.RECOVER}"
+        elif not self._peers.beats.keys() >= {*members}:
+            text += ". If the others were only rebooted, `convoy broker vouch` ends that wait"
+        raise Unavailable(text)
 
     def lacking(self) -> list[str]:
         """The brokers that the directory seems to wait for, if it has no master."""
@@ -196,7 +162,6 @@ class DirectoryLog:
             # Not the version applied here, which stops short of a damaged entry.
             proven = await confirmed(self._logs, [DIRECTORY])
             return self._logs.last_index(DIRECTORY, _ENTRY_KIND) if proven else None
-        self.note_generation()
         index = self._logs.append(DIRECTORY, _ENTRY_KIND, 0, question.entry)
         await self._changed.until(lambda: self.epoch != epoch or self._directory.version >= index, _TRY_S)
         # Under another epoch, the entry at that index may be another master's.

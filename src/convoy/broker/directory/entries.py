@@ -12,8 +12,7 @@ from convoy.broker.base.topology import Topology
 from convoy.broker.directory.backlog import Moves
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.outcomes import Claim, Outcome
-from convoy.log.model import Generation
-from convoy.wire.messages.access_policy import GenerationId, Statement
+from convoy.wire.messages.access_policy import Statement
 from convoy.wire.messages.requests import Act
 from convoy.wire.messages.seating import SeatChange
 from convoy.wire.trust.identity import Identity, InvitedRole
@@ -66,19 +65,30 @@ class BrokerRemoved(Entry, frozen=True):
     counted_batches: int | None = None  # those that this was shown for; the entry is void if there are more
 
 
-class GenerationBegun(Entry, frozen=True):
-    """Entries that came after the last one may have been undone. It precedes all others of its generation."""
+class BrokersLost(Entry, frozen=True):
+    """These brokers leave, and are refused from now on. See `upkeep.lost_logs`."""
 
-    generation: GenerationId
-    awaits_reopen: bool = False  # False before protocol 7: see `early_losses`
+    names: tuple[str, ...]
+
+
+class LogsLost(Entry, frozen=True):
+    """These logs have no majority any more. Each begins anew on one broker, from that one's copy."""
+
+    keepers: dict[str, str]  # by log: that broker
+    cut_short: list[str]  # the runs whose end that copy lacks. They can only be ended
+    brokers_version: int  # for which they were chosen; the entry is void for another
+
+
+class GenerationBegun(Entry, frozen=True):
+    """Only up to 0.6.0: an override may have undone entries before this one. See `overridden`."""
+
+    generation: tuple[int, bytes]
 
 
 class LossesSettled(Entry, frozen=True):
-    """Every run that so many overrides have left without a log has been given one again, to end it."""
+    """Only up to 0.6.0: the brokers have dealt with so many overrides. See `overridden`."""
 
     overrides: int
-    generation: Generation | None = None  # that this closes
-    awaits_archive: bool = False  # see `ArchiveRead`
 
 
 class ModelKnown(Entry, frozen=True):
@@ -166,11 +176,11 @@ class Admitted(Entry, frozen=True):
     """Runs of large batches get their logs, may start, or have ended. See `backlog`."""
 
     moves: dict[str, Moves]  # by batch
-    overrides: int  # that its proposer knew of; it is void once a later one is settled
+    overrides: int | None = None  # only up to 0.6.0: it is void once a later one is settled
 
 
 class LogsFound(Entry, frozen=True):
-    """These runs have logs, though an override has undone their admission."""
+    """Only up to 0.6.0: these runs have logs, though an override has undone their admission."""
 
     runs: list[str]
 
@@ -199,7 +209,7 @@ class Retention(Entry, frozen=True):
     """How long ended batches are kept."""
 
     days: float | None
-    overrides: int = 0  # how many there had been; one more suspends the setting
+    overrides: int = 0  # only up to 0.6.0: how many there had been; one more suspended the setting
     rows_days: float | None = None  # after which an archived batch keeps only its figures
 
 
@@ -207,7 +217,6 @@ class Vouched(Entry, frozen=True):
     """An operator ends a doubt. It suspends the retention and voids invitations, as they may be old."""
 
     version: int  # of the directory at the time, so that a repeated entry does nothing
-    awaits_archive: bool = False  # see `ArchiveRead`
 
 
 class Counted(Entry, frozen=True):
@@ -216,7 +225,6 @@ class Counted(Entry, frozen=True):
     total_s: float
     ended: tuple[str, ...]  # batches whose runs had all ended by then, and that no earlier entry names
     follows: int | None = None  # the entry that it adds to; it is void after any other. None before 0.6.0
-    waivers: int = 0  # how many overrides had given up data when those ends were seen
 
 
 class Invited(Entry, frozen=True):
@@ -228,7 +236,7 @@ class Invited(Entry, frozen=True):
     expires_unix_s: float
     uses: int
     by: Identity | None = None  # whose revocation withdraws it
-    waivers: int = 0  # how many overrides had given up data; one more voids it
+    waivers: int = 0  # only up to 0.6.0: see `overridden`
     lapse_s: float | None = None  # of short-lived hosts
 
 
@@ -292,7 +300,7 @@ class MetricsToken(Entry, frozen=True):
     """The token for /metrics, which replaces the last."""
 
     token_sha256: str
-    waivers: int | None = None  # as in Invited. None from older builds, so that an upgrade voids no token
+    waivers: int | None = None  # as in Invited
 
 
 class TokenMade(Entry, frozen=True):
@@ -300,7 +308,7 @@ class TokenMade(Entry, frozen=True):
 
     token_sha256: str
     token: Token
-    waivers: int  # as in Invited
+    waivers: int = 0  # as in Invited
 
 
 class TokenRevoked(Entry, frozen=True):
@@ -321,6 +329,7 @@ Effect = (
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
     | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | HostLeft | GenerationBegun
     | Admitted | LogsFound | Paused | ShareSet | Seated | Kept | Archived | TokenMade | TokenRevoked
+    | BrokersLost | LogsLost
     | TakenIn | ArchiveRead | Booted
 )  # fmt: skip
 

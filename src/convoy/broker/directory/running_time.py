@@ -11,15 +11,12 @@ class RunningTime:
     def __init__(self) -> None:
         self.total_s = 0.0
         self.version = 0  # the index of the last entry that took effect
-        self._waivers = 0
         self._ended_at_s: dict[str, float] = {}  # by batch: the total when its end had been seen
 
     def count(self, index: int, entry: Counted, is_held: Callable[[str], bool]) -> None:
         if entry.follows not in (None, self.version):
             return
-        if entry.waivers != self._waivers:
-            self._ended_at_s.clear()
-        self.total_s, self.version, self._waivers = max(self.total_s, entry.total_s), index, entry.waivers
+        self.total_s, self.version = max(self.total_s, entry.total_s), index
         for batch in filter(is_held, entry.ended):
             self._ended_at_s.setdefault(batch, self.total_s)
 
@@ -30,9 +27,8 @@ class RunningTime:
     def has_batches(self) -> bool:
         return bool(self._ended_at_s)
 
-    def has_ended(self, batch: str, waivers: int) -> bool:
-        """An override that gave up data may have undone an end, so after one every batch is seen afresh."""
-        return waivers == self._waivers and batch in self._ended_at_s
+    def has_ended(self, batch: str) -> bool:
+        return batch in self._ended_at_s
 
-    def held_s(self, batch: str, waivers: int) -> float:
-        return self.total_s - self._ended_at_s[batch] if self.has_ended(batch, waivers) else 0.0
+    def held_s(self, batch: str) -> float:
+        return self.total_s - self._ended_at_s[batch] if self.has_ended(batch) else 0.0

@@ -7,6 +7,7 @@ every broker.
 from collections import deque
 from collections.abc import Mapping
 
+from convoy.broker.directory import overridden
 from convoy.broker.directory.answers import outcome_of
 from convoy.broker.directory.batch_records import BatchRecords
 from convoy.broker.directory.batches import Batch
@@ -21,6 +22,7 @@ from convoy.broker.directory.entries import (
     BrokerAdded,
     BrokerLeaving,
     BrokerRemoved,
+    BrokersLost,
     Cancelled,
     Counted,
     Decided,
@@ -33,6 +35,7 @@ from convoy.broker.directory.entries import (
     Kept,
     Location,
     LogsFound,
+    LogsLost,
     LossesSettled,
     Met,
     MetricsToken,
@@ -56,6 +59,7 @@ from convoy.broker.directory.identities import Identities
 from convoy.broker.directory.keys import KeyRecords
 from convoy.broker.directory.outcomes import Decisions
 from convoy.broker.directory.supplier_records import SupplierRecords
+from convoy.log.model import Past
 from convoy.wire.messages.seating import RunSeats
 from convoy.wire.trust.identity import Identity
 from convoy.wire.trust.revocation import Revocation
@@ -69,10 +73,7 @@ class Directory(BatchRecords):
     def __init__(self, founders: Mapping[str, Location]) -> None:
         self.founders = founders  # as this broker's file has them
         self.seats: dict[str, RunSeats] = {}  # by the run that owns them. Masters hold this very object
-        self.clear()
-
-    def clear(self) -> None:
-        """Go back to before the first entry."""
+        self.past = Past()  # as the logs have it
         self.version = 0  # the index of the last entry applied
         self.epoch = 0  # of that entry
         self._clear_batches(self.founders)
@@ -87,7 +88,6 @@ class Directory(BatchRecords):
         self.metrics_token: MetricsToken | None = None
         self.signed_out: dict[Identity, deque[str]] = {}  # each user's latest dashboard sessions to end
         self.decisions = Decisions()
-        self.seats.clear()
         self.shares: dict[str, float] = {}  # by company
 
     def apply(self, index: int, entry: AnyEntry) -> Effect | None:
@@ -144,34 +144,31 @@ class Directory(BatchRecords):
                 entry.change.apply(self.seats)
             case Retention():
                 self.retention_days, self.rows_days = entry.days, entry.rows_days
-                self._retention_overrides = max(entry.overrides, self.settled_overrides)
+                self.is_retention_suspended, self.retention_overrides = False, entry.overrides
             case Vouched() if entry.version >= self._vouched_version:
-                self._vouched_version, self._retention_overrides = self.version, -1
-                if entry.awaits_archive:
-                    self._await_archive(self.version)
+                self._vouched_version, self.is_retention_suspended = self.version, True
                 for token in self.identities.invitations:
                     self.identities.withdraw(token)
             case Counted():
                 self.running_time.count(self.version, entry, lambda batch: self.fate(batch) == "committed")
-            case BrokerAdded() | BrokerLeaving() | BrokerRemoved() | SitesSet():
+            case BrokerAdded() | BrokerLeaving() | BrokerRemoved() | BrokersLost() | SitesSet():
                 self.brokers_version = self.version
                 self._change_brokers(entry)
-            case GenerationBegun() if entry.generation != self.suppliers.generation:
+            case LogsLost() if entry.brokers_version == self.brokers_version:
+                self._lose_logs(entry)
+            case GenerationBegun():
                 self.suppliers.begin_generation(entry)
             case LossesSettled() if entry.overrides > self.settled_overrides:
-                self.settled_overrides = entry.overrides
-                if entry.awaits_archive:
-                    self._await_archive(self.version)
-                for batch in self.backlogs.keys() - self.seals.keys():
-                    self.backlogs[batch].forget_ends()
+                overridden.settle(self, entry)
+                if entry.overrides == self.past.overrides:  # the last
+                    secrets = self.identities, self.tokens, self.metrics_token
+                    self.metrics_token = overridden.end_secrets(self.past.waivers, *secrets)
             case ModelKnown():
                 self.suppliers.add_model(entry)
             case Stated():
                 self.suppliers.take_statement(entry)
             case Invited():
                 self.identities.invite(entry)
-                if entry.lapse_s:
-                    self.suppliers.expect_short_lived(entry.company)
             case Withdrawn():
                 self.identities.withdraw(entry.token_sha256)
             case TokenMade():

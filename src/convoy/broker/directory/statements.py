@@ -10,8 +10,6 @@ from convoy.broker.directory.closings import Closings
 from convoy.broker.directory.entries import Stated
 from convoy.broker.directory.state import Directory
 from convoy.wire.messages.access_policy import (
-    FIRST_GENERATION,
-    GenerationId,
     Shared,
     Statement,
     Terms,
@@ -29,7 +27,6 @@ class _InForce(NamedTuple):
     unsaved: list[Shared]
     terms: dict[str, tuple[Terms, ...]]  # of both, by subject
     files: list[str]
-    hidden: set[str]  # after a loss
 
 
 class Statements:
@@ -42,12 +39,6 @@ class Statements:
         self._in_force: dict[str, _InForce] = {}  # by supplier, until something changes
         self._untold: set[str] = set()  # suppliers whose hosts may have news coming
         self._version = directory.suppliers.statements_version
-        self._generation = FIRST_GENERATION  # of this broker's store
-
-    def note_generation(self, generation: GenerationId) -> None:
-        if generation != self._generation:
-            self._generation = generation
-            self._untold.update(self._told)
 
     def hear(self, supplier: str, host: str, statement: Statement) -> None:
         known = self._known(supplier, host)
@@ -79,12 +70,6 @@ class Statements:
         statements = self._saved(supplier).statements | self._unsaved(supplier)
         return {name for each in statements.values() for name in each.held} if statements else None
 
-    def hidden(self, supplier: str) -> set[str]:
-        """What is on hold after a loss, or may be once it is saved, and may never have been open."""
-        if self._generation == self._directory.suppliers.generation == FIRST_GENERATION:
-            return set()
-        return self._closings(supplier).hidden
-
     def _follow_directory(self) -> None:
         if self._version != self._directory.suppliers.statements_version:
             self._version = self._directory.suppliers.statements_version
@@ -107,9 +92,7 @@ class Statements:
                 if subject not in statement.recorded  # else this directory lags, and it may have been lifted
             ]
             files = sorted({file for each in closings.statements.values() for file in each.files or ()})
-            stated = (name for each in self._unsaved(supplier).values() for name in each.subjects)
-            hidden = {name for name in stated if name not in closings.holders} | closings.holds.unknown
-            self._in_force[supplier] = _InForce(saved, unsaved, by_subject([*saved, *unsaved]), files, hidden)
+            self._in_force[supplier] = _InForce(saved, unsaved, by_subject([*saved, *unsaved]), files)
         return self._in_force[supplier]
 
     def terms(self, supplier: str, subject: str) -> tuple[Terms, ...]:
@@ -128,12 +111,10 @@ class Statements:
 
     def greet(self, supplier: str, host: str) -> Elsewhere:
         """The first message on a host's link."""
-        closings, (saved, unsaved, _, files, _) = self._saved(supplier), self._closings(supplier)
+        closings, (saved, unsaved, _, files) = self._saved(supplier), self._closings(supplier)
         revision = closings.statements[host].revision if host in closings.statements else 0
         message = Elsewhere(saved, self._known(supplier, host), closings.position, unsaved, revision, files)
-        message.generation, message.hosts = self._generation, closings.lasting
-        has_begun = self._generation == self._directory.suppliers.generation
-        message.on_hold = list(closings.holds.since) if has_begun else None
+        message.hosts = closings.lasting
         self._told.setdefault(supplier, {})[host] = message
         return message
 

@@ -2,16 +2,15 @@
 
 from collections.abc import Callable
 
-from convoy.broker.directory import catalogue_limit, early_closings
+from convoy.broker.directory import catalogue_limit, early_closings, overridden
 from convoy.broker.directory.closings import Closings
-from convoy.broker.directory.early_losses import EarlyLosses
 from convoy.broker.directory.entries import (
     GenerationBegun,
     ModelKnown,
     Stated,
 )
 from convoy.broker.directory.identities import Identities
-from convoy.wire.messages.access_policy import FIRST_GENERATION, Position, Statement
+from convoy.wire.messages.access_policy import Position, Statement
 from convoy.wire.trust.revocation import Holder, Revocation
 
 _REVOKED_REVISIONS = 1 << 20  # more than a host's statements can be ahead of the directory
@@ -27,9 +26,7 @@ class SupplierRecords:
         self._remembered = catalogue_limit.Remembered()
         self.models = self._remembered.models
         self.closings: dict[str, Closings] = {}  # by supplier
-        self.generation = FIRST_GENERATION
-        self._is_early_generation = False  # it began with a loss under protocol 6
-        self._early_losses: dict[str, EarlyLosses] = {}  # by supplier
+        self._generation = (0, b"")  # see `overridden`
         self.statements: dict[str, dict[str, Statement]] = {}  # of those, by supplier and host
         self.lasting_hosts: dict[str, list[str]] = {}  # likewise, those that are not short-lived
         self.statements_version = 0
@@ -48,23 +45,16 @@ class SupplierRecords:
 
     def _closings_to_change(self, supplier: str) -> Closings:
         closings = self.closings.setdefault(supplier, Closings())
-        self._early_losses.setdefault(supplier, EarlyLosses(closings))
         self.statements[supplier] = closings.statements
         closings.position = self._position()
         self.statements_version = closings.position[1]
         return closings
 
     def begin_generation(self, entry: GenerationBegun) -> None:
-        ended, self.generation = self.generation, entry.generation
-        self.statements_version, self._is_early_generation = self._position()[1], not entry.awaits_reopen
-        for supplier, closings in self.closings.items():
-            last = closings.position
-            self._closings_to_change(supplier).hold_all(self.generation[0])
-            self._early_losses[supplier].begin(ended, last)
-
-    def expect_short_lived(self, supplier: str) -> None:
-        self._closings_to_change(supplier)
-        self._early_losses[supplier].may_have_short_lived = True
+        if entry.generation != self._generation:
+            self._generation = entry.generation
+            for supplier in self.closings:
+                overridden.hold_all(self._closings_to_change(supplier))
 
     def take_statement(self, entry: Stated) -> None:
         supplier, host, revision = entry.supplier, entry.host, entry.statement.revision
@@ -82,8 +72,7 @@ class SupplierRecords:
         if host not in hosts or revision > hosts[host].revision:
             take = early_closings.take if entry.statement.files is None else Closings.take
             closings = self._closings_to_change(supplier)
-            if self.generation != FIRST_GENERATION:
-                self._meet_after_a_loss(supplier, host, entry.statement)
+            overridden.release(closings, entry.statement)
             take(closings, host, entry.statement)
             if self._identities.is_short_lived(supplier, host):
                 closings.short_lived.add(host)
@@ -91,18 +80,9 @@ class SupplierRecords:
         if entry.revocations is None:
             self._bring_back(supplier, entry.statement)
 
-    def _meet_after_a_loss(self, supplier: str, host: str, statement: Statement) -> None:
-        early = self._early_losses[supplier]
-        is_early = self._is_early_generation and statement.losses is None
-        if is_early and statement.generation == self.generation:
-            early.take(host, statement)
-        elif not is_early or early.awaited:
-            self.closings[supplier].hold_unknown(host, statement, not self._is_early_generation)
-
     def forget_host(self, supplier: str, host: str) -> None:
         if host in self.statements.get(supplier, {}):
             closings = self._closings_to_change(supplier)
-            self._early_losses[supplier].retire(host)
             closings.retire(host)
             self.lasting_hosts[supplier] = closings.lasting
         if not self.statements.get(supplier):  # then no statement tells which of them are still held
@@ -120,12 +100,11 @@ class SupplierRecords:
         hosts, theirs = self.statements.get(supplier, {}), set[str]()
         named = [host for host in hosts if revocation.names("host", supplier, host)]
         gone = [host for host in named if not self._identities.holders_of(supplier, host)]
-        if supplier in self.closings:  # also if none is gone, as `early_losses` compares positions
+        if supplier in self.closings:
             closings = self._closings_to_change(supplier)
             for host in gone:
                 theirs.update(hosts[host].terms)
                 self._lifted[supplier, host] = hosts[host].revision
-                self._early_losses[supplier].retire(host)
                 (Closings.retire if keeps_closings else early_closings.retire)(closings, host)
             self.lasting_hosts[supplier] = closings.lasting
         if gone or revocation.name is None or any(each.role == "host" for each in ended):

@@ -10,13 +10,13 @@ import msgspec
 import xxhash
 
 from convoy.broker.cluster.context import Cluster
-from convoy.broker.restore.twins import Twins
 from convoy.log.model import DIRECTORY, Position
 from convoy.wire.messages.hosting import Message
 from convoy.wire.messages.receipts import Receipt, Receipts, Saved
 from convoy.wire.trust.identity import Credentials
 
 _PURPOSE = b"convoy receipt\n"
+_FOUNDING = "first record"  # in a log's place: the position of the directory's first record
 _RUNS = 32  # on a receipt. A disk that is old lacks the newest records, so those are evidence enough.
 _OTHER_RUNS = 4  # whichever suppliers they have, since theirs may be away when the brokers are restored
 
@@ -44,18 +44,14 @@ class ReceiptBook:
         hosts: Mapping[str, str],
         series: int,
         withholds: Withholds,
-        twins: Twins,
     ) -> None:
         """`hosts` stays up to date with those that have a link, and their suppliers."""
         self._cluster = cluster
-        self._logs = logs = cluster.logs
+        self._logs = cluster.logs
         self._notary = notary
         self._hosts = hosts
         self._series = series
         self._withholds = withholds
-        self._twins = twins
-        self._overrides, self._waivers = logs.overrides, logs.waivers
-        self._awaited: dict[str, Position] = {}  # on receipts that were shown, and not found here yet
         self._directory: dict[str, Position] = {}
         self._digest = b""  # of that record
         self._digests: dict[Position, bytes] = {}  # of the directory's records that were just shown
@@ -68,8 +64,6 @@ class ReceiptBook:
         self._believed: set[bytes] = set()  # just now; a supplier's hosts all show the same
 
     def note_run(self, run: str, suppliers: Iterable[str]) -> None:
-        self._drop_overridden()
-        self._look_for(run)
         position = self._logs.saved_position(run)
         for supplier in suppliers:
             _keep_newest(self._runs[supplier], run, position, _RUNS)
@@ -77,33 +71,14 @@ class ReceiptBook:
         self._signed = {None: self._signed[None]} if None in self._signed else {}
 
     def note_directory(self) -> None:
-        self._drop_overridden()
-        self._look_for(DIRECTORY)
         position = self._logs.saved_position(DIRECTORY)
         self._directory, self._digest = {DIRECTORY: position}, self._digest_of(position)
         self._signed.clear()
-
-    def _look_for(self, log: str) -> None:
-        """The logs take a new era for an excuse, so these records are watched for here."""
-        if log in self._awaited and self._logs.was_kept(log, self._awaited[log]):
-            del self._awaited[log]
 
     def _digest_of(self, position: Position) -> bytes:
         """Empty if that record of the directory cannot be read here."""
         record = self._logs.saved_record(DIRECTORY, position)
         return xxhash.xxh3_64_digest(record.data) if record else b""
-
-    def _drop_overridden(self) -> None:
-        if self._overrides != self._logs.overrides:
-            self._overrides, self._directory = self._logs.overrides, {}
-            self._awaited = {log: at for log, at in self._awaited.items() if self._binds(log, self._waivers)}
-            self._waivers = self._logs.waivers
-            self._runs.clear()
-            self._newest.clear()
-
-    def _binds(self, log: str, waivers: int) -> bool:
-        """Whether no override has given up what the log had saved after so many waivers."""
-        return waivers >= self._logs.waivers_of(log)
 
     def for_clients(self) -> Receipt | None:
         return self._receipt(None)
@@ -112,9 +87,8 @@ class ReceiptBook:
         if supplier not in self._signed:
             positions = self._directory | (self._runs[supplier] | self._newest if supplier else {})
             if positions:
-                generation = self._logs.lineage.current.number, self._logs.lineage.current.nonce
-                signer = self._twins.signer()
-                saved = Saved(self._overrides, positions, self._digest, self._waivers, generation, signer)
+                founding = {_FOUNDING: (self._logs.origin.founding, 1)}
+                saved = Saved(self._logs.past.overrides, positions | founding, self._digest)
                 self._signed[supplier] = self._notary.sign(self._series, msgspec.msgpack.encode(saved))
         return self._signed.get(supplier)
 
@@ -124,47 +98,39 @@ class ReceiptBook:
         self._believed.clear()
         self._digests.clear()
         self._unmasked.clear()
-        if self._logs.unused_through:  # this directory may yet give way, and its records would be missed
-            return
         for host, supplier in self._hosts.items():
             if not self._withholds(host) and (receipt := self._receipt(supplier)):
                 self._sent[host] = receipt
                 if sent.get(host) is not receipt:
                     self._notary.to_host(host, receipt)
 
-    def check(self, shown: Receipts, host: str = "") -> list[Receipt]:
-        """Gives those that a copy of this cluster signed.
-
-        A signature is checked only where a receipt has news, since every host shows many at once.
-        """
-        disowned = []
-        self._drop_overridden()
+    def check(self, shown: Receipts, host: str = "") -> None:
+        """A signature is checked only where a receipt has news, since every host shows many at once."""
         self._sent.pop(host, None)
         for receipt in (each for each in shown.kept if each.saved not in self._believed):
             with suppress(msgspec.DecodeError):
                 saved = msgspec.msgpack.decode(receipt.saved, type=Saved)
-                if host and self._twins.is_twin(saved.signer):
-                    self._twins.note_host_of_twin(host)
-                if self._twins.is_twin(saved.signer):
-                    disowned.append(receipt)
+                if not self._binds(saved):
                     continue
                 shown_logs = [(self._unmask(name), at) for name, at in saved.positions.items()]
-                waivers = saved.overrides if saved.waivers is None else saved.waivers
-                news = {
-                    log: at
-                    for log, at in shown_logs
-                    if self._logs.lacks(log, at) and self._binds(log, waivers)
-                }
-                replaced = self._binds(DIRECTORY, waivers) and self._is_replaced(saved)
+                news = {log: at for log, at in shown_logs if self._logs.lacks(log, at)}
+                replaced = self._is_replaced(saved)
                 if (news or replaced) and self._notary.is_genuine(receipt):
                     self._believed.add(receipt.saved)
                     for log, position in news.items():
-                        self._logs.was_saved(log, position, max(saved.overrides, self._overrides))
-                        self._awaited[log] = max(position, self._awaited.get(log, position))
-                        self._look_for(log)
+                        self._logs.was_saved(log, position)
                     if replaced:
-                        self._logs.was_replaced(DIRECTORY, saved.positions[DIRECTORY], saved.overrides)
-        return disowned
+                        self._logs.was_replaced(DIRECTORY, saved.positions[DIRECTORY])
+
+    def _binds(self, saved: Saved) -> bool:
+        """Not if it is from before an earlier release's override, or from founders that began afresh.
+
+        Such founders know no other brokers, so a cluster that has had others is the first.
+        """
+        directory, founding = self._cluster.directory, self._logs.origin.founding
+        has_grown = bool(directory.removed or directory.brokers.keys() - directory.founders.keys())
+        is_foreign = saved.positions.get(_FOUNDING, (founding,))[0] != founding
+        return saved.overrides >= self._logs.past.overrides and not (is_foreign and has_grown)
 
     def _mask(self, run: str) -> str:
         """Stands for a run's id, and says nothing to a supplier, even one that can guess the id."""

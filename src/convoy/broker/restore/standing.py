@@ -1,13 +1,12 @@
-"""Whether the other brokers have removed this one or written it off.
+"""Whether the other brokers have removed this one.
 
-Its own directory cannot say so, since the others no longer talk to it. Two such brokers that came back
-would be a majority of the logs as they knew them, and would take batches that the cluster never sees.
+Its own directory cannot say so, since the others no longer talk to it. It would go on giving
+callers stale answers, where they should try another broker.
 """
 
 from collections.abc import Iterable
 
 from convoy.wire.link.dialer import Dialer
-from convoy.wire.trust.write_offs import WriteOffs
 
 
 def dismissal(broker: str) -> str:
@@ -18,15 +17,13 @@ def dismissal(broker: str) -> str:
 class Standing:
     """Whether this broker must turn its callers away."""
 
-    def __init__(self, broker: str, write_offs: WriteOffs) -> None:
-        self._broker = broker
-        self._write_offs = write_offs
+    def __init__(self, broker: str) -> None:
         self.dismissal = dismissal(broker)
         self._dismissed_by: set[str] = set()
 
     @property
     def dismissed(self) -> bool:
-        return bool(self._dismissed_by) or self._broker in self._write_offs.names
+        return bool(self._dismissed_by)
 
     def review(self, dialers: Iterable[Dialer]) -> None:
         """A peer's refusal stands until that peer takes a link again. Silence does not lift it."""

@@ -3,7 +3,7 @@
 import itertools
 import logging
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import cache, partial
 
 import msgspec
@@ -13,11 +13,11 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.batches import split
 from convoy.broker.restore.receipts import ReceiptBook
+from convoy.broker.runs import successors
 from convoy.broker.runs.disk_budget import DiskBudget
 from convoy.broker.runs.memory_budget import Claim, MemoryBudget, Rest
 from convoy.broker.runs.reading import Reader
 from convoy.broker.runs.run_log import OneLog
-from convoy.broker.runs.salvage import Salvage
 from convoy.broker.runs.status import outline
 from convoy.broker.runs.table_store import Missing, TableStore
 from convoy.errors import Refused, Unavailable
@@ -47,9 +47,7 @@ _decode_job = msgspec.msgpack.Decoder(Job).decode
 class LocalRuns:
     """Keeps nothing in memory for a run that has ended."""
 
-    def __init__(
-        self, cluster: Cluster, receipts: ReceiptBook, disk_budget: DiskBudget, salvage: Salvage
-    ) -> None:
+    def __init__(self, cluster: Cluster, receipts: ReceiptBook, disk_budget: DiskBudget) -> None:
         self.led: dict[str, float] = {}  # runs that `masters` has, and since when
         self.suppliers: dict[str, frozenset[str]] = {}  # of each of those
         self.released = 0  # how many have left `led`
@@ -62,7 +60,6 @@ class LocalRuns:
         self.tables = TableStore(cluster)
         self.reader = Reader(cluster.logs, cluster.tasks, self.epochs)
         self._disk_budget = disk_budget
-        self._salvage = salvage
         self._receipts = receipts
         self._cluster = cluster
         self._name = cluster.name
@@ -75,8 +72,8 @@ class LocalRuns:
         self._arriving: dict[
             str, tuple[bytes, set[str]]
         ] = {}  # a job to save, and what its Store still lacks
-        self._appended: set[str] = set()  # logs given a first record, or refilled, in this epoch
-        self._ending: set[str] = set()  # logs without a run to lead, being refilled or ended in this epoch
+        self._appended: set[str] = set()  # logs given a first record in this epoch
+        self._ending: set[str] = set()  # logs without a run to lead, being ended in this epoch
         self._awaiting: dict[tuple[str, int], list[str]] = {}  # by run and epoch: who has its shared tables
         self._stranded_since_s: dict[str, float] = {}  # of the runs that need new platforms
         self._job_marks: dict[str, int] = {}  # of those that have got them in this epoch
@@ -206,10 +203,6 @@ class LocalRuns:
             self._disk_budget.take(run)
         self._look_at([run for run in runs if run in self.epochs])
 
-    def ends_forgotten(self) -> None:
-        """A run that the directory called ended as soon as it was opened has not been looked at since."""
-        self._look_at(list(self.epochs))
-
     def stand_back(self, stands_back: bool) -> None:
         if self.stands_back and not stands_back:
             self._look_at(list(self.epochs))
@@ -293,7 +286,7 @@ class LocalRuns:
                     self._appended.discard(run)
                     return
                 if is_ours() and directory.stage(run) is Stage.ADMITTED:
-                    job = await self.tables.first_job(run)
+                    job = await successors.first_job(self._cluster, self.tables, run)
                     if is_ours():
                         self._logs.append(run, Kind.JOB, 0, job)
                     return
@@ -306,37 +299,27 @@ class LocalRuns:
         await self._end_lost(run, epoch)
 
     async def _end_lost(self, run: str, epoch: int) -> None:
-        """Its log is empty. An override excuses that only until the losses that it accepted are settled."""
-        logs, directory, is_ours = self._logs, self._directory, partial(self._is_ours, run, epoch)
-        while is_ours() and logs.was_overridden(run):
+        """Its log is empty, though its job was saved. Only giving up its brokers excuses that."""
+        is_ours = partial(self._is_ours, run, epoch)
+        while is_ours():
             try:
                 await self._directory_log.catch_up()
                 break
             except Unavailable:
                 await self._tasks.sleep(_RETRY_S)
-        if not is_ours():
-            return
-        if not (logs.was_overridden(run) and directory.settled_overrides < logs.overrides):
-            logs.note_loss(f"run {run} was accepted, and the brokers have lost it")
-            return
-        self._ending.add(run)
-        await self._refill(run, epoch, self._salvage.everyone)
+        if is_ours() and self._logs.was_rebuilt(run):
+            self._end_without_job(
+                run, "the run was lost with its brokers, as an operator accepted; submit it again"
+            )
+        elif is_ours():
+            log.error("a run was accepted, and its brokers have lost it", extra={"run": run})
+            self._logs.note_loss(
+                f"run {run} was accepted, and the brokers have lost it", self._logs.members(run)
+            )
 
     def _is_ours(self, run: str, epoch: int) -> bool:
         is_led = self.epochs.get(run) == epoch and self._logs.leads(run)
         return is_led and self._directory.log_fate(run) == "committed"
-
-    async def _refill(self, run: str, epoch: int, brokers: Callable[[], set[str]]) -> None:
-        """From stores that were set aside. A run that has no job even then is ended as lost."""
-        is_ours = partial(self._is_ours, run, epoch)
-        await self._salvage.refill(run, brokers, is_ours)
-        if is_ours() and self._logs.last_index(run, Kind.JOB):
-            self._ending.discard(run)
-            self._look_at([run])
-        elif is_ours():
-            self._end_without_job(
-                run, "the run was lost with its brokers' data, as an operator accepted; submit it again"
-            )
 
     def _end_without_job(self, run: str, error: str) -> None:
         end = outline(self._directory, run)
@@ -347,14 +330,18 @@ class LocalRuns:
         term = (run, self.epochs[run])
         if run in self._ending or term in self._awaiting:
             return
-        if self._directory.cancellation(run) and not self._is_new(run):
+        is_cut_short = run in self._directory.cut_short
+        if (is_cut_short or self._directory.cancellation(run)) and not self._is_new(run):
             self._masters.forget_snapshots(_decode_job(first_record))
         if self._directory.is_table(run):
             self._end(run, b"")
-        elif run not in self._appended and self._logs.overrides and self._salvage.holders():
-            self._appended.add(run)
-            self._ending.add(run)
-            self._tasks.spawn(self._refill(*term, self._salvage.holders))
+        elif is_cut_short and self._directory.cancellation(run):
+            self._end_unled(run, "cancelled", None)
+        elif is_cut_short:
+            self._end_unled(run, "failed", successors.why_ended(self._directory, run))
+        elif successors.awaits_rows(self._cluster, run):
+            self._awaiting[term] = []
+            self._tasks.spawn(self._inherit(*term))
         elif not self._has_room(run):
             if self._directory.cancellation(run):
                 self._end_unled(run, "cancelled", None)
@@ -369,6 +356,17 @@ class LocalRuns:
             self._tasks.spawn(self._lead_when_ready(job, term))
         else:
             self._lead(job)
+
+    async def _inherit(self, run: str, epoch: int) -> None:
+        is_ours = partial(self._is_ours, run, epoch)
+        try:
+            await successors.inherit(self._cluster, run, is_ours)
+        except Refused as error:
+            if is_ours():
+                self._end_unled(run, "failed", f"{error}; submit the run again")
+        finally:
+            del self._awaiting[run, epoch]
+            self._look_at([run])
 
     def _is_new(self, run: str) -> bool:
         return all(self._logs.last_mark(run, kind) < 0 for kind in (Kind.ROWS, Kind.PLACES))

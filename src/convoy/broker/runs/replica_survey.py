@@ -5,11 +5,9 @@ from collections.abc import AsyncIterator, Collection, Set
 
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.cluster.context import Cluster
-from convoy.broker.directory.backlog import Stage
-from convoy.broker.directory.batches import split
 from convoy.errors import Unavailable
 from convoy.log.logs import Copy
-from convoy.wire.messages.peers import Census, Doomed, FindDoomed
+from convoy.wire.messages.peers import Census
 
 _LOGS_A_QUESTION = 1000
 _ANSWER_S = 5.0
@@ -25,17 +23,14 @@ async def answer(cluster: Cluster, question: Census) -> list[Copy] | None:
 
 
 async def take(
-    cluster: Cluster, batches: list[str], brokers: Collection[str], version: int = 0, waiting: bool = False
+    cluster: Cluster, batches: list[str], brokers: Collection[str], version: int = 0
 ) -> AsyncIterator[tuple[str, Copies]]:
-    """Of the batches' logs. Raises Unavailable unless each broker answers, having reached `version`.
-
-    With `waiting`, also of the runs that should have none.
-    """
+    """Of the batches' logs. Raises Unavailable unless each broker answers, having reached `version`."""
     directory = cluster.directory
     logs: list[str] = []
     for number, batch in enumerate(batches, 1):
         if batch in directory.batches:
-            logs += directory.logs_of(directory.batches[batch], waiting)
+            logs += directory.logs_of(directory.batches[batch])
         while len(logs) >= _LOGS_A_QUESTION or (logs and number == len(batches)):
             question, logs = Census(version, logs[:_LOGS_A_QUESTION]), logs[_LOGS_A_QUESTION:]
             asked = {
@@ -55,21 +50,6 @@ def is_nowhere(copies: Copies, removed: Set[str] = frozenset()) -> bool:
     return not any(
         copy.deleted or (copy.has_records and removed.isdisjoint(copy.members)) for copy in copies.values()
     )
-
-
-async def doomed(cluster: Cluster, question: FindDoomed) -> Doomed | None:
-    directory, runs, batches = cluster.directory, list[str](), set[str]()
-    try:
-        async for log, copies in take(cluster, list(directory.batches), question.brokers):
-            if not is_nowhere(copies) or directory.stage(log) < Stage.OPEN:
-                continue
-            if directory.is_table(log):
-                batches.add(split(log)[0])
-            else:
-                runs.append(log)
-    except Unavailable:
-        return None
-    return Doomed(runs, sorted(batches))
 
 
 def is_safe_on(copies: Copies, brokers: Collection[str]) -> bool:

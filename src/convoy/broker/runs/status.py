@@ -55,8 +55,6 @@ def waits_for(cluster: Cluster, batch: Batch, slot: Slot | None = None) -> str:
     directory = cluster.directory
     if act := directory.pauses.get(batch.id):
         return pause_note(act, batch.id)
-    if directory.settled_overrides < cluster.logs.overrides:
-        return "It waits until every broker has said what it holds, after an override."
     slot = slot or batch.kind(next(directory.backlogs[batch.id].at(Stage.WAITING)))
     if absent := list(filter(cluster.is_absent, needs.suppliers(slot.models.values()))):
         return f"It waits for earlier runs of its batch, which lack a host of {listed(absent)}."
@@ -108,9 +106,9 @@ class Surveyor:
         self._logs = cluster.logs
         self._peers = cluster.peers
         self._tasks = cluster.tasks
-        self._overrides = cluster.logs.overrides
         self._final: OrderedDict[str, bytes] = OrderedDict()  # spares the disks while a night is polled
         self._final_bytes = 0
+        self._cut_short = 0
 
     async def outcomes(self, runs: list[str]) -> list[RunStatus]:
         """The statuses of any number of runs, without the lists that can make one large."""
@@ -124,10 +122,9 @@ class Surveyor:
         self, runs: list[str], cancel: bool = False, brief: bool = False
     ) -> tuple[list[RunStatus], list[str]]:
         """The first runs' statuses, but for any that were deleted meanwhile, and the runs that are left."""
-        if self._overrides != self._logs.overrides:  # one may have undone an end
-            self._overrides = self._logs.overrides
+        if self._cut_short != len(self._directory.cut_short):  # an end that was shown may have been lost
+            self._cut_short, self._final_bytes = len(self._directory.cut_short), 0
             self._final.clear()
-            self._final_bytes = 0
         found: dict[str, bytes] = {}
         asked, latest, unopened = runs[:PAGE_RUNS], None, set[str]()
         if not self._logs.losses:
@@ -251,10 +248,10 @@ class Surveyor:
         return len(able) >= majority(members) and latest.waiting_for.get(run, set()) <= set(able)
 
     def _doubt(self, run: str, latest: _Round) -> RunStatus:
-        members, written_off = self._members(run, latest), self._logs.written_off()
-        silent = self._directory.brokers.keys() - latest.answered - written_off
+        members, lost = self._members(run, latest), self._directory.lost
+        silent = self._directory.brokers.keys() - latest.answered - lost
         status = outline(self._directory, run)
-        known = (self._directory.brokers.keys() & members) - written_off
+        known = (self._directory.brokers.keys() & members) - lost
         absent = known - (self._peers.willing().keys() & latest.answered)
         starting = known - self._peers.ready().keys()  # as a rule, these wait for the absent too
         status.waiting_for = sorted(

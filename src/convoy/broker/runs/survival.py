@@ -18,7 +18,7 @@ async def survey(cluster: Cluster) -> Survival | None:
     Only those in the state `up` count as replicas: one that is starting may not have a vote yet.
     """
     directory, peers = cluster.directory, cluster.peers
-    listed = directory.brokers.keys() - cluster.logs.written_off()
+    listed = directory.brokers.keys() - directory.lost
     question = FindExposure(directory.version, frozenset(listed & peers.ready().keys()))
     heard = sorted(listed & peers.beats.keys())
     asked = [cluster.tasks.spawn(peers.ask(name, question, Exposure, _ANSWER_S)) for name in heard]

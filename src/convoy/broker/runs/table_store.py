@@ -99,10 +99,9 @@ class TableStore:
             if data is not None:
                 without.add(peer)
             is_given_up |= data is False
-        written_off = cluster.logs.written_off()
-        unheard = cluster.directory.brokers.keys() - without - written_off
+        unheard = cluster.directory.brokers.keys() - without - cluster.directory.lost
         # A run without its job would hold up the removal of the dead broker that it waited for.
-        if (not unheard and (written_off or is_given_up)) or (is_given_up and cache is self._parts):
+        if is_given_up and (not unheard or cache is self._parts):
             what = "its plan" if cache is self._parts else "an input table"
             return Refused(f"{what} was lost with its brokers' data, as an operator accepted")
         return Missing(sorted(unheard.intersection(members) or unheard or members))

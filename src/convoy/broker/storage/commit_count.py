@@ -11,11 +11,11 @@ class CommitCount:
     """A file beside the credentials, which outlives a reboot and a restore of `data`.
 
     It is written after each commit and never synced. So it may lag behind the store, but cannot be ahead of
-    it unless the store has lost commits. The highest generation heard of is kept likewise.
+    it unless the store has lost commits.
     """
 
-    def __init__(self, credentials: Path, name: str = "commits", least: int = 0) -> None:
-        self._path, self._least = credentials / name, least
+    def __init__(self, credentials: Path, least: int = 0) -> None:
+        self._path, self._least = credentials / "commits", least
         self._failing = False
 
     def read(self) -> int:

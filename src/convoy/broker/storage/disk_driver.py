@@ -6,14 +6,12 @@ import secrets
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import suppress
 from pathlib import Path
-
-from msgspec import structs
 
 from convoy.broker.storage.commit_count import CommitCount
 from convoy.broker.storage.disk_reserve import NO_ROOM, Reserve
-from convoy.broker.storage.sqlite_store import Damaged, Disk
+from convoy.broker.storage.sqlite_store import Disk
 from convoy.broker.storage.witness import Witness
 from convoy.log.engine import TICK_S
 from convoy.log.logs import Events, Logs
@@ -45,8 +43,6 @@ class DiskDriver:
     ) -> None:
         """What must outlive a restore of `data` is kept in the folder `credentials`."""
         count = CommitCount(credentials, least=int(has_run)) if credentials else None
-        self._generation_file = CommitCount(credentials, "generation") if credentials else None
-        self._highest_generation = self._generation_file.read() if self._generation_file else 0
         self._name = name
         self._error: OSError | None = None  # why the disk takes no writes just now
         self._said_full = False
@@ -55,7 +51,7 @@ class DiskDriver:
             name, data, Witness(witness, owner) if witness else None, count, cluster, is_recovered
         )
         try:
-            stored = structs.replace(self._disk.open(), highest_generation=self._highest_generation)
+            stored = self._disk.open()
             self._reserve = Reserve(data)
         except BaseException:
             self._disk.close()
@@ -81,13 +77,7 @@ class DiskDriver:
         """Call it once `run` has been cancelled."""
         self._thread.shutdown()
         self._reserve.close()
-        with closing(self._disk):
-            if self.logs.is_undone:
-                logger.error(
-                    "this broker's store is of an abandoned history. It is set aside as %s, and the "
-                    "peers fill a new one. Remove that file once `convoy broker list` shows every broker up",
-                    self._disk.set_aside_as_undone(),
-                )
+        self._disk.close()
 
     @property
     def trouble(self) -> str | None:
@@ -130,11 +120,6 @@ class DiskDriver:
 
     async def _tick(self) -> None:
         while self._disk.damage is None:
-            if self.logs.is_undone:
-                raise Damaged("the store has missed a generation")
-            if self._generation_file and self.logs.lineage.highest > self._highest_generation:
-                self._highest_generation = self.logs.lineage.highest
-                self._generation_file.write(self._highest_generation)
             self._review_room()
             self.logs.tick(time.monotonic())
             await asyncio.sleep(TICK_S)

@@ -26,7 +26,6 @@ from convoy.log.model import Batch, Put, Record, Stored
 
 FORMAT_VERSION = 1
 STAMP_BYTES = 16
-UNDONE = "undone"  # how the name begins of a store that had missed a generation
 SWEEP_BYTES = 4 << 20  # wiping writes as much again
 _WAL = "logs.sqlite-wal"
 _CLOSED_NOTE = "logs.closed"  # the store was closed, and left no write-ahead log
@@ -145,13 +144,6 @@ class Disk:
             os.close(self._store_fd)
             self._store_fd = None
 
-    def set_aside_as_undone(self) -> Path:
-        """Only `close` may follow."""
-        self._disconnect()
-        aside = set_aside(self._path, UNDONE)
-        os.fsync(self._folder_fd)
-        return aside
-
     def close(self) -> None:
         was_open = self._store_fd is not None
         self._disconnect()
@@ -176,10 +168,10 @@ class Disk:
         for change in batch.changes if self._put_since_failing else ():
             if isinstance(change, Put) and (change.log, change.record.index) in self._put_since_failing:
                 self._put_since_failing[change.log, change.record.index] = True
-        if self._witness:
+        if self._witness and not batch.is_provisional:
             self._witness.write(stamp)
         self._stamp, self._commits = stamp, self._commits + 1
-        if self._count:
+        if self._count and not batch.is_provisional:
             self._count.write(self._commits)
         if not litter:
             self._wiping = True

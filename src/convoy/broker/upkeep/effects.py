@@ -8,13 +8,10 @@ from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.entries import Effect
 from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.verdicts import Verdicts
-from convoy.broker.upkeep.rereplication import Rereplication
 from convoy.log.model import family
 
 
-def follow(
-    applied: list[Effect], cluster: Cluster, held: LocalRuns, verdicts: Verdicts, rereplication: Rereplication
-) -> None:
+def follow(applied: list[Effect], cluster: Cluster, held: LocalRuns, verdicts: Verdicts) -> None:
     directory, gone = cluster.directory, set[str]()
     for entry in applied:
         if isinstance(entry, Batch) and entry.id in directory.batches:
@@ -44,10 +41,6 @@ def follow(
                 held.discard([batches.run_id(entry.batch, entry.index)])
         elif isinstance(entry, entries.TakenIn) and directory.log_fate(entry.batch.id) == "gone":
             gone.add(entry.batch.id)
-        elif isinstance(entry, entries.LossesSettled):
-            cluster.logs.close_generation(entry.generation)
-            held.ends_forgotten()
-            rereplication.audit_soon()  # a log that was begun again has one replica
     if gone:  # by the logs that are here, as a broker that starts goes through years of batches
         held.discard([log for log in cluster.logs.names() if family(log) in gone])
 

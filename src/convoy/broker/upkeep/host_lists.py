@@ -1,7 +1,7 @@
 """Tells hosts which brokers there are.
 
 A directory from an empty or old disk lists the wrong ones. So a list counts as proven only once this broker
-has caught up, after the host dialled and after the last override.
+has caught up, after the host dialled.
 """
 
 from collections.abc import Callable, Mapping
@@ -32,11 +32,11 @@ class HostLists:
     def _list(self, proven: bool) -> Brokers:
         cluster = self._cluster
         sites = cluster.directory.brokers
-        version = cluster.logs.overrides, *cluster.directory_log.brokers_position
+        version = cluster.logs.past.overrides, *cluster.directory_log.brokers_position
         return Brokers(version, {name: at.public_address or at.address for name, at in sites.items()}, proven)
 
     async def prove(self) -> None:
-        wanted, overrides = self._list(proven=True), self._cluster.logs.overrides
+        wanted = self._list(proven=True)
         if wanted == self._told_to_all:
             return
         self._told = {host: told for host, told in self._told.items() if host in self._hosts}
@@ -47,6 +47,6 @@ class HostLists:
         await self._cluster.directory_log.catch_up()
         proven = self._list(proven=True)
         for host, told in sorted(due.items()):
-            if self._told.get(host) is told and overrides == self._cluster.logs.overrides:
+            if self._told.get(host) is told:
                 self._told[host] = proven
                 self._send(host, proven)

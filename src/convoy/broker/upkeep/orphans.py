@@ -11,7 +11,6 @@ from convoy.log.model import DIRECTORY
 from convoy.wire.formats.records import Kind
 
 ORPHAN_S = 120.0  # well beyond the time that a submission may take from its first log to its commit
-_MOST_FORGOTTEN = 100
 _LOOKUPS_A_SLICE = 2000
 
 
@@ -25,14 +24,10 @@ class Sweeper:
         self._directory_log = cluster.directory_log
         self._tasks = cluster.tasks
         self._undecided_since_s: dict[str, float] = {}  # by batch
-        self._forgotten: set[str] = set()  # batches that hosts run, and the directory does not know
 
     def is_over(self, run: str) -> bool:
-        """Of a run that a host has a copy of. If the directory has lost its batch, `sweep` ends that."""
-        fate, batch = self._directory.log_fate(run), split(run)[0]
-        if batch and fate == "undecided" and self._logs.overrides and len(self._forgotten) < _MOST_FORGOTTEN:
-            self._forgotten.add(batch)
-        return self._logs.ended(run) or fate == "gone"
+        """Of a run that a host has a copy of."""
+        return self._logs.ended(run) or self._directory.log_fate(run) == "gone"
 
     async def sweep(self) -> None:
         """Free the logs of deleted runs, and of submissions whose broker died before the commit."""
@@ -54,7 +49,7 @@ class Sweeper:
                 unadmitted.append(run)
 
         await self._tasks.sliced(self._logs.names(), _LOOKUPS_A_SLICE, judge)
-        if begun and not self._logs.overrides:
+        if begun:
             # A run begins only once the directory has saved its batch.
             await self._directory_log.catch_up()
             for run in begun.values():
@@ -62,13 +57,9 @@ class Sweeper:
                     self._logs.note_loss(f"run {run} was accepted, and the directory has lost it")
         if unadmitted:
             await self._directory_log.catch_up()
-            if self._directory.settled_overrides >= self._logs.overrides:  # or else that takes them in
-                for run in (run for run in unadmitted if self._directory.stage(run) < Stage.ADMITTED):
-                    self._logs.note_loss(f"run {run} was admitted, and the directory has lost that")
+            for run in (run for run in unadmitted if self._directory.stage(run) < Stage.ADMITTED):
+                self._logs.note_loss(f"run {run} was admitted, and the directory has lost that")
         self._undecided_since_s = undecided
         for batch, since_s in undecided.items():
             if self._tasks.now_s - since_s > ORPHAN_S:
                 await self._directory_log.propose(Abandoned(batch))
-        forgotten, self._forgotten = self._forgotten, set()
-        for batch in sorted(forgotten - self._directory.batches.keys()):
-            await self._directory_log.propose(Abandoned(batch))

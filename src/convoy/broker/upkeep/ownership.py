@@ -114,9 +114,9 @@ class Ownership:
 
     @property
     def era(self) -> str:
-        generation, vouched = self._cluster.logs.lineage.current, self._cluster.directory_log.vouched_position
+        generation, vouched = Generation(), self._cluster.directory_log.vouched_position
         is_first = generation == Generation() and vouched == START
-        return "" if is_first else _digest(generation.number, generation.nonce, *vouched)
+        return "" if is_first else _digest(*vouched)
 
     @property
     def handicap(self) -> int:

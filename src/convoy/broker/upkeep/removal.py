@@ -1,50 +1,43 @@
-"""What the directory's master does about brokers that are leaving, and about runs that no broker holds.
+"""What the directory's master does about brokers that are leaving, and about runs that are missing.
 
 A broker is forgotten only on the word of those that stay. Its own silence shows nothing.
 """
 
 import logging
+from contextlib import suppress
 
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory import batches
 from convoy.broker.directory.backlog import Stage
-from convoy.broker.directory.entries import BrokerLeaving, BrokerRemoved, Deleted, LogsFound, LossesSettled
+from convoy.broker.directory.entries import BrokerRemoved
 from convoy.broker.runs import replica_survey
-from convoy.broker.runs.unread_archive import has_archive
-from convoy.broker.upkeep.retrieval import find_again
+from convoy.broker.upkeep import lost_logs
 from convoy.errors import Unavailable
 from convoy.text import listed
-from convoy.wire.messages.peers import FindSeal
 
 log = logging.getLogger(__name__)
 
 _COUNT_AGAIN_S = 2.0
-_FINDING_S = 30.0
-_HELPERS = 2  # other brokers that look into the archives at each count, if this one cannot
+_VOUCH = ". If others were only rebooted since, run `convoy broker vouch`"
 
 
 class BrokerRemoval:
-    """Forgets leaving brokers once the others hold every log, and ends the runs that no broker holds."""
+    """Forgets leaving brokers once the others hold every log."""
 
     def __init__(self, cluster: Cluster) -> None:
         self.delay = ""  # why the leaving brokers are not forgotten yet, if this is the directory's master
-        self.archive_trouble = ""  # likewise, if an archive keeps an override from being settled
         self._cluster = cluster
-        self._turn = 0
+        self._rebuilt_version = 0  # the list of brokers for which no log was found to lack its majority
         self._checked_lives: dict[str, int] = {}
 
     async def settle(self) -> None:
         cluster, directory = self._cluster, self._cluster.directory
         if cluster.directory_log.epoch is None or not directory.leaving:
             self.delay = ""
-        if cluster.directory_log.epoch is None or directory.settled_overrides >= cluster.logs.overrides:
-            self.archive_trouble = ""
         if cluster.directory_log.epoch is None:
             return
-        for name in sorted((cluster.logs.written_off() & directory.brokers.keys()) - directory.leaving):
-            await cluster.directory_log.propose(BrokerLeaving(name))
-        if directory.settled_overrides < cluster.logs.overrides or cluster.logs.open_generation:
-            await self._end_lost_runs()
+        if directory.lost & directory.leaving:
+            await self._rebuild_lost_logs()
         elif self._checked_lives != cluster.logs.lives:
             await self._look_for_losses()
         if directory.leaving:
@@ -53,77 +46,21 @@ class BrokerRemoval:
             except Unavailable as error:
                 self.delay = str(error)
 
-    async def _end_lost_runs(self) -> None:
-        """A log that begins again empty is ended by its master, as that of a lost run."""
-        cluster, directory, overrides = self._cluster, self._cluster.directory, self._cluster.logs.overrides
-        brokers, settled = directory.brokers.keys() - cluster.logs.written_off(), True
-        generation = cluster.logs.open_generation
-        if not brokers <= cluster.peers.beats.keys() or (
-            generation and not cluster.logs.have_joined(brokers)
-        ):
-            return
-        found: list[str] = []  # the logs of runs whose admission the directory has lost
-        unsure: set[str] = set()
-        async for name, copies in replica_survey.take(
-            cluster, list(directory.batches), brokers, directory.version, waiting=True
-        ):
-            if any(copy.deleted for copy in copies.values()):
-                # The override has undone its batch's seal or its deletion, but nothing brings the log back.
-                batch, index = batches.split(name)
-                try:
-                    if batch not in unsure and not await self._is_archived(batch):
-                        entry = Deleted(batch, None if directory.is_table(name) else index, is_inferred=True)
-                        await cluster.directory_log.propose(entry)
-                except Unavailable as error:
-                    log.error("cannot tell whether %s was archived or deleted: %s", batch, error)
-                    unsure.add(batch)
-                    self.archive_trouble = (
-                        f"{error}. Queued runs wait, as after the override only the archives can say whether "
-                        f"{batch} was deleted. If one is lost for good, take it out of each broker.toml"
-                    )
-            elif directory.stage(name) < Stage.ADMITTED:
-                found += [name] * any(copy.is_known for copy in copies.values())
-            elif replica_survey.is_nowhere(copies):
-                settled = False
-                # Founders that are all still there elect a master by themselves.
-                if not any(copy.members and brokers.issuperset(copy.members) for copy in copies.values()):
-                    cluster.logs.revive(name)
-        if found:
-            await cluster.directory_log.propose(LogsFound(found))
-        elif settled and not unsure:
-            await cluster.directory_log.propose(LossesSettled(overrides, generation, has_archive(cluster)))
-        else:
-            await cluster.tasks.sleep(_COUNT_AGAIN_S)
-
-    async def find_seal(self, question: FindSeal) -> bool | None:
-        try:
-            await self._cluster.directory_log.catch_up()
-            return await find_again(self._cluster, question.batch)
-        except Unavailable:
-            return None
-
-    async def _is_archived(self, batch: str) -> bool:
-        """The others are asked in turns, as nobody surveys the archives until the override is settled."""
-        cluster = self._cluster
-        try:
-            return await find_again(cluster, batch)
-        except Unavailable:
-            others = sorted(n for n, b in cluster.peers.beats.items() if b.has_archive and n != cluster.name)
-            for _ in others[:_HELPERS]:
-                self._turn += 1
-                peer = others[self._turn % len(others)]
-                if (found := await cluster.peers.ask(peer, FindSeal(batch), bool, _FINDING_S)) is not None:
-                    return bool(found)
-            raise
+    async def _rebuild_lost_logs(self) -> None:
+        version = self._cluster.directory.brokers_version
+        if self._rebuilt_version != version:
+            with suppress(Unavailable):  # `_forget_leaving` says who is awaited
+                if not await lost_logs.rebuild(self._cluster):
+                    self._rebuilt_version = version
 
     async def _look_for_losses(self) -> None:
         """A log that has moved, and then lost every copy with its members' disks, has nobody to miss it."""
         cluster, directory, lives = self._cluster, self._cluster.directory, self._cluster.logs.lives
-        version, overrides = directory.brokers_version, cluster.logs.overrides
-        brokers = directory.brokers.keys() - cluster.logs.written_off()
+        version = directory.brokers_version
+        brokers = directory.brokers.keys()
         if not brokers <= cluster.peers.beats.keys():
             return
-        removed = directory.counted_out - cluster.logs.written_off()
+        removed = directory.counted_out
         suspects, missing = list(directory.batches), None
         for _ in range(2):  # one count can miss a log that moves between two answers
             found = replica_survey.take(cluster, suspects, brokers, directory.version)
@@ -134,10 +71,12 @@ class BrokerRemoval:
             }
             missing = lacking if missing is None else missing & lacking
             suspects = sorted({batches.split(name)[0] for name in missing})
-        if (version, overrides) == (directory.brokers_version, cluster.logs.overrides):
+        if version == directory.brokers_version:
             self._checked_lives = lives
-            if missing:
-                cluster.logs.note_loss(f"the brokers have lost run {min(missing)}, or have old copies only")
+            for name in sorted(missing or ()):
+                evidence = f"the brokers have lost run {name}, or have old copies only"
+                log.error("%s", evidence)
+                cluster.logs.note_loss(evidence, directory.slot(name)[1].members)
 
     async def _forget_leaving(self) -> str:
         """Returns what stands in the way, in words for an operator."""
@@ -149,7 +88,8 @@ class BrokerRemoval:
             awaited = sorted({name for beat in beats.values() for name in beat.moves_wait_for})
             if not awaited:
                 return "logs are being copied"
-            return f"logs cannot move without {listed(awaited)}{self._full_disks()}"
+            text = f"logs cannot move without {listed(awaited)}{self._full_disks()}"
+            return text + self._advice(directory.leaving.intersection(awaited))
         counted: list[str] = []
         while len(counted) < len(directory.batches):
             new = list(directory.batches)[len(counted) :]
@@ -176,13 +116,12 @@ class BrokerRemoval:
         return f". There is no room on {listed(full)}: free some space there, or use `convoy delete`"
 
     def _explain(self, unsafe: list[str]) -> str:
-        cluster = self._cluster
         text = f"the brokers that stay do not hold {listed(unsafe)} yet{self._full_disks()}"
-        working = {*cluster.peers.willing(), *self._full()}
-        absent = cluster.directory.leaving - working - cluster.logs.written_off()
-        if absent:
-            text += (
-                f". Bring back {listed(sorted(absent))}, or see what `convoy broker override "
-                f"{' '.join(sorted(absent))}` would lose"
-            )
-        return text
+        return text + self._advice(self._cluster.directory.leaving)
+
+    def _advice(self, awaited: set[str]) -> str:
+        working = {*self._cluster.peers.willing(), *self._full()}
+        if not (absent := sorted(awaited - working - self._cluster.directory.lost)):
+            return _VOUCH if awaited & self._cluster.directory.lost else ""
+        command = f"convoy broker give-up {' '.join(absent)}"
+        return f". Bring back {listed(absent)}, or see what `{command}` would lose"

@@ -71,10 +71,10 @@ class Retention:
             days is None
             or batch.id in directory.kept
             or self._ownership.access.is_contested
-            or not directory.retention_in_force(cluster.logs.overrides)
+            or not directory.retention_in_force
         ):
             return False
-        held_s = self._directory.running_time.held_s(batch.id, cluster.logs.waivers)
+        held_s = self._directory.running_time.held_s(batch.id)
         return min(held_s, cluster.unix_s() - max(batch.submitted_at, ended_unix_s)) >= days * _DAY_S
 
     async def _count(self, epoch: int) -> None:
@@ -85,19 +85,17 @@ class Retention:
             lap_s = min(days * _DAY_S / _LAPS, _LONGEST_LAP_S)
             if cluster.tasks.now_s < lap.began_s + lap_s:
                 return
-            waivers, total_s = cluster.logs.waivers, directory.running_time.total_s
+            total_s = directory.running_time.total_s
             ended = await self._newly_ended()
             total_s += self._measured_s(lap.stopwatches, await self._read_stopwatches())
             if ended or directory.running_time.has_batches:
-                await cluster.directory_log.propose(Counted(total_s, ended, lap.follows, waivers))
+                await cluster.directory_log.propose(Counted(total_s, ended, lap.follows))
         follows = directory.running_time.version
         self._lap = _Lap(epoch, follows, cluster.tasks.now_s, await self._read_stopwatches())
 
     async def _newly_ended(self) -> tuple[str, ...]:
-        time, waivers = self._directory.running_time, self._cluster.logs.waivers
-        unseen = [
-            b for b in self._directory.batches.values() if b.packed and not time.has_ended(b.id, waivers)
-        ]
+        time = self._directory.running_time
+        unseen = [b for b in self._directory.batches.values() if b.packed and not time.has_ended(b.id)]
         return tuple([batch.id for batch in unseen if await self.ended_unix_s(batch) < math.inf])
 
     async def ended_unix_s(self, batch: Batch) -> float:

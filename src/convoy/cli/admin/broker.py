@@ -80,13 +80,20 @@ def run(
     serve(load(config), Site)
 
 
+_HALTED = (
+    "Brokers have halted, as saved data may be missing; their logs say what. Start them on their newest "
+    "data. If that is gone, `convoy broker recover` founds a new cluster from what is left. If the other "
+    "brokers still serve, `convoy broker give-up` is enough."
+)
+
+
 @app.command("list")
 def list_brokers(profile: Profile = None, json: Json = False) -> None:
     """Show each broker, what it leads and holds, and which losses the cluster survives."""
     reply = _brokers(profile, survival=True)
     brokers = reply.brokers
     if any(broker.state == "data lost" for broker in brokers):
-        complain("The brokers have halted, as saved data may be missing; see `convoy broker override`.")
+        complain(_HALTED)
     elif reply.doubt:
         complain(f"Customers are not served: {reply.doubt}.")
     elif reply.stale:
@@ -201,7 +208,7 @@ def _await_removal(profile: Path | None, name: str) -> None:
         elif broker:
             why = broker.waits_because or ""
         else:
-            raise ConvoyError(f"a restore or an override has undone the removal of {name}; keep its data")
+            raise ConvoyError(f"a restore has undone the removal of {name}; keep its data")
         if why and why != told:
             complain(_delay(name, told := why))
         time.sleep(0.5)
@@ -230,24 +237,24 @@ def replace(
 
 
 @app.command()
-def override(
-    lost: Annotated[
-        list[str] | None, typer.Argument(metavar="[NAME...]", help="Brokers or sites, gone for good.")
-    ] = None,
+def vouch(
+    code: Annotated[str, typer.Option(help="From a broker's machine, if you are on none.")] = "",
+    profile: Profile = None,
+) -> None:
+    """After reboots, end the wait for absent hosts or brokers. Only if no broker's data was restored."""
+    _order(profile, admin.Vouch(code.strip()))
+
+
+@app.command()
+def give_up(
+    lost: Annotated[list[str], typer.Argument(metavar="NAME...", help="Brokers or sites, gone for good.")],
     accept_loss: Annotated[
-        bool, typer.Option("--accept-loss", help="Go ahead, and not only say what may be lost.")
-    ] = False,
-    code: Annotated[str, typer.Option(help="From a broker's machine, if the brokers ask for it.")] = "",
-    keep: Annotated[
-        str, typer.Option(metavar="BROKER", help="Where histories have parted, go on with this broker's.")
-    ] = "",
-    without_hosts: Annotated[
-        bool, typer.Option("--without-hosts", help="Write off a majority though most hosts are away too.")
+        bool, typer.Option("--accept-loss", help="Go ahead, and not only say what would be lost.")
     ] = False,
     profile: Profile = None,
 ) -> None:
-    """Write off lost brokers or, with no name, go on without missing data. Saved steps may be lost."""
-    _order(profile, admin.Override(lost or [], accept_loss, code.strip(), keep, without_hosts))
+    """Remove brokers that held most copies of some runs. Those go on as new runs, from the rows left."""
+    _order(profile, admin.GiveUp(lost, accept_loss))
 
 
 @app.command()
@@ -270,7 +277,7 @@ def retention(
         if reply.rows_retention_days:
             say(f"rows: {reply.rows_retention_days:g} days")
         if reply.suspended_retention_days:
-            complain(f"An override has suspended the setting of {reply.suspended_retention_days:g} days.")
+            complain(f"Vouching has suspended the setting of {reply.suspended_retention_days:g} days.")
         return
     try:
         request = admin.SetRetention(None if days == "off" else float(days), rows)

@@ -222,7 +222,6 @@ def reopen(
 ) -> None:
     """Lift what any host has closed, so that this host's policy holds for the builds in its folder."""
     from convoy.host.commands import reopening
-    from convoy.host.owner.closings import OLD_BUILD_ON_HOLD, ON_HOLD
 
     if everything == bool(models):
         raise Refused("name the models to reopen, or give --all")
@@ -230,16 +229,11 @@ def reopen(
     order = reopening.reopen(settings, models)
     builds = dict(label.split("/") for label in order.builds)
     report = status_file.read(settings)
-    closed = report.closed | {model: [why] for model, why in report.problems.items() if why == ON_HOLD}
+    closed = report.closed
     for model, sha256 in builds.items():
         if model not in closed:
             customers = listed(settings.terms_of(model).customers) or "nobody"
             say(f"{model}: build {sha256[:12]} is open to {customers}")
-    for subject in order.released:
-        say(f"{subject}: it is not on hold any more. Its limits stay, as it has no file that is ready here")
-    for label, why in report.problems.items():
-        if why == OLD_BUILD_ON_HOLD:
-            say(f"{label}: {why}")
     if again := sorted(builds.keys() & closed.keys()):
         raise ConvoyError(f"{again[0]} has been closed meanwhile: {closed[again[0]][0]}")
 

@@ -26,8 +26,8 @@ class NewestReceipt:
             self._kept = sorted([*self._kept, *receipt_file.read(self._path).kept], key=_rank)[-1:]
         return Receipts(self._kept)
 
-    def keep(self, receipt: Receipt, disowned: list[Receipt]) -> None:
-        if all(each in disowned or _rank(receipt) > _rank(each) for each in self.shown().kept):
+    def keep(self, receipt: Receipt) -> None:
+        if all(_rank(receipt) > _rank(each) for each in self.shown().kept):
             self._kept = [receipt]
             with suppress(OSError):
                 receipt_file.write(self._path, Receipts(self._kept))

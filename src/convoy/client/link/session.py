@@ -27,7 +27,7 @@ from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.link.channel import MESSAGE_LIMIT_BYTES, Link
 from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route
-from convoy.wire.messages.admin import AnyReply, Override, Revoke
+from convoy.wire.messages.admin import AnyReply, Revoke, Vouch
 from convoy.wire.messages.requests import (
     Change,
     Failure,
@@ -39,7 +39,7 @@ from convoy.wire.messages.requests import (
     Shown,
     Void,
 )
-from convoy.wire.trust import override_code
+from convoy.wire.trust import machine_code
 from convoy.wire.trust.identity import Credentials, Denied
 
 R = TypeVar("R", bound=Reply)
@@ -96,7 +96,7 @@ class _Broker:
 
     def received(self, link: Link, reply: Reply) -> None:
         if isinstance(reply, Given):
-            self._receipt.keep(reply.receipt, reply.disowned)
+            self._receipt.keep(reply.receipt)
         elif reply.id in self.replies:
             self.replies[reply.id] = reply
             self._changed()
@@ -139,14 +139,14 @@ class _Brokers:
             return await self._ask_any(request, timeout_s, doubtful)
         while True:
             try:
-                issued = await self._ask_any(GetTicket(isinstance(request, Override)), timeout_s)
+                issued = await self._ask_any(GetTicket(isinstance(request, Vouch)), timeout_s)
             except Unavailable as error:
                 raise Unavailable(f"{error}\nNothing was changed.") from None
             if not isinstance(issued, Issued):
                 return issued
             sent = msgspec.structs.replace(request, ticket=issued.ticket)
-            if isinstance(sent, Override | Revoke) and not sent.code:
-                codes = (override_code.read(folder, self._credentials) for folder in issued.code_folders)
+            if isinstance(sent, Vouch | Revoke) and not sent.code:
+                codes = (machine_code.read(folder, self._credentials) for folder in issued.code_folders)
                 sent.code = next(filter(None, codes), "")
             try:
                 reply = await self._ask_any(sent, timeout_s)

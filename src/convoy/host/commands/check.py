@@ -100,11 +100,6 @@ async def network(config: HostConfig, shared: list[Shared]) -> list[Finding]:
     shared += agent.shared
     if agent.file_problem:
         found.append(Finding("note", "host.toml", agent.file_problem))
-    if held := [name for name, why in agent.problems.items() if why == closings.ON_HOLD]:
-        found.append(Finding("problem", "models", f"{listed(held)}: {closings.ON_HOLD}"))
-    found += (
-        Finding("problem", *each) for each in agent.problems.items() if each[1] == closings.OLD_BUILD_ON_HOLD
-    )
     for name, problem in agent.brokers.items():
         found.append(Finding("problem" if problem else "ok", name, problem or "the agent is connected"))
     return found

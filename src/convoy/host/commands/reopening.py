@@ -15,10 +15,7 @@ _POLL_S = 0.1
 
 
 def reopen(config: HostConfig, names: Sequence[str] | None, timeout_s: float = 60.0) -> status_file.Order:
-    """Takes models, and builds that are on hold. None is all models. It ends once the brokers have saved it.
-
-    What this host cannot offer from its folder is only released from its hold, and keeps its limits.
-    """
+    """None is all models that this host can offer from its folder. It ends once the brokers have saved it."""
     status_file.require_the_agents_user(config)
     deadline_s = time.monotonic() + timeout_s
 
@@ -28,15 +25,15 @@ def reopen(config: HostConfig, names: Sequence[str] | None, timeout_s: float = 6
         time.sleep(_POLL_S)
 
     def awaited(report: status_file.Report) -> set[str]:
-        stuck = {model for model in report.stuck if not names or model in report.on_hold}
+        stuck = set(() if names else report.stuck)
         return {model for model, label in labels.items() if label not in report.files} - stuck
 
     try:
-        labels, others = _subjects(config, names)
+        labels = _subjects(config, names)
         while unready := awaited(report := status_file.read(config)):
             wait(f"nothing was reopened, as {quoted(min(unready))} is not ready here")
         ready = set(labels.values()).intersection(report.files)
-        order = status_file.Order(report.ticket, sorted(ready), sorted({*labels.values(), *others} - ready))
+        order = status_file.Order(report.ticket, sorted(ready))
         checked_file.write(status_file.order_file(config), order)
         try:
             while (now := status_file.read(config)).ticket == report.ticket or now.pid != report.pid:
@@ -48,15 +45,10 @@ def reopen(config: HostConfig, names: Sequence[str] | None, timeout_s: float = 6
     return order
 
 
-def _subjects(config: HostConfig, names: Sequence[str] | None) -> tuple[dict[str, str], set[str]]:
-    """The labels of those in the folder by model, and the others, which are on hold.
-
-    It reads the files themselves. The agent may not have seen yet that one was replaced.
-    """
-    files, held = scan(config.models), status_file.read(config).on_hold
+def _subjects(config: HostConfig, names: Sequence[str] | None) -> dict[str, str]:
+    """Their builds' labels, by model. It reads the files, as the agent may not have seen one replaced."""
+    files = scan(config.models)
     for name in names or ():
-        if name not in files and name not in held:
+        if name not in files:
             raise Refused(f"{config.models} has no model {quoted(name)}{suggestion(name, sorted(files))}")
-    wanted = set(names or (*files, *(each for each in held if "/" not in each)))
-    labels = {model: f"{model}/{sha256_of(files[model][0])}" for model in wanted & files.keys()}
-    return labels, wanted - files.keys()
+    return {model: f"{model}/{sha256_of(files[model][0])}" for model in names or files}

@@ -51,7 +51,6 @@ class Library(OnOffer):
         self.seat: Callable[[str], contextlib.AbstractAsyncContextManager[object]] = contextlib.nullcontext
         self.unready: list[str] = []  # the models in the folder that are not prepared as they are there
         self.unoffered: dict[str, int] = {}  # those of them that it has taken up, with the reason
-        self.refused: dict[str, str] = {}  # those of them that it has refused, with that build's label
         self._reasons: dict[str, int] = {}  # of each model's last failure
         self.coming: list[Key] = []  # the builds that it has yet to prepare again, or to fetch
         self._on_change = on_change
@@ -329,8 +328,6 @@ class Library(OnOffer):
             self._schedule.failed((name, version.stamp, access), longest_s)
             self._report(name, problem)
             self._reasons[name] = answer.reason
-            if answer.sha256:
-                self.refused[name] = f"{name}/{answer.sha256}"
         else:
             pinned = key in self.pinned.builds
             self._failed |= set() if answer.is_passing else {key}
@@ -370,7 +367,6 @@ class Library(OnOffer):
         before = self.unready, self.coming, self.unoffered
         self.unready = sorted(files.keys() - ready)
         self._reasons = {name: self._reasons[name] for name in self.unready if name in self._reasons}
-        self.refused = {name: self.refused[name] for name in self.unready if name in self.refused}
         begun = {name for name, _ in self._preparing}.intersection(self.unready)
         self.unoffered = dict.fromkeys(begun, PREPARING) | self._reasons
         unprepared = self._versions.keys() - self._prepared.keys() - self._withdrawn.keys()

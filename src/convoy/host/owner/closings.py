@@ -7,31 +7,12 @@ from msgspec import structs
 
 from convoy.host.owner.config import HostConfig
 from convoy.text import listed
-from convoy.wire.messages.access_policy import FIRST_GENERATION, Shared, Statement, Terms, model_of, unlimited
-from convoy.wire.messages.hosting import Elsewhere
+from convoy.wire.messages.access_policy import Shared, Statement, Terms, model_of, unlimited
 
 OVERRULED = (
     "it was reopened on another host, wider than this host allows; "
     "give this host the same policy, or close it again with `convoy host reopen` here"
 )
-ON_HOLD = (
-    "the brokers have lost data, and may have forgotten that it was closed; check this host's policy "
-    "and files, then run `convoy host reopen MODEL` or `convoy host reopen --all`"
-)
-OLD_BUILD_ON_HOLD = (
-    "the brokers have lost data, and may have forgotten that this replaced build was closed; "
-    "if its runs may go on, run `convoy host reopen MODEL/SHA256` with this whole name"
-)
-
-
-def on_hold(own: Statement, newest: Elsewhere) -> set[str]:
-    """This host's models, and any builds, that wait for `reopen` after an accepted loss, or may have to."""
-    if newest.on_hold is None:
-        return set(own.subjects)
-    if newest.generation == FIRST_GENERATION:
-        return set()
-    subjects, models = own.recorded_after(newest.saved_revision).union(newest.on_hold), own.held
-    return {each for each in subjects if "/" in each or each in models}
 
 
 def overruled(own: Statement, saved_revision: int, in_force: Mapping[str, Sequence[Terms]]) -> set[str]:

@@ -23,20 +23,16 @@ class OwnStatement:
         self._stored = sorted((each or Statement(0, {}) for each in stored), key=lambda each: -each.revision)
         self._revision = self._stored[0].revision
         self._reopened: dict[str, Position] = {}
-        self._released: dict[str, Position] = {}
         self._newly_recorded: set[str] = set()  # the subjects that it has seen saved since it started
         self._is_outranked = False
 
     @property
     def is_opening(self) -> bool:
         """Whether the directory has yet to save an act that may open something."""
-        return bool(self._reopened or self._released or (self.memory and self.memory.undone))
+        return bool(self._reopened or (self.memory and self.memory.undone))
 
     def reopen(self, label: str, known: Position) -> None:
         self._reopened[label] = known
-
-    def release(self, subject: str, known: Position) -> None:
-        self._released[subject] = known
 
     def restate(self, present: Statement, terms_of: Callable[[str], Terms], may_open: bool) -> bool:
         """Takes the host's terms and builds. True if the brokers must be told.
@@ -52,7 +48,6 @@ class OwnStatement:
             recorded=recorded,
             undone=undone,
             reopened=dict(self._reopened),
-            released=dict(self._released),
         )
         if not may_open:
             sent = set(self.current.undone if self.current else ())
@@ -78,7 +73,6 @@ class OwnStatement:
             self._newly_recorded |= known.subjects.keys() - self.memory.recorded.keys()
             done = set(known.undone)
             self._reopened = dict(self._reopened.items() - known.reopened.items())
-            self._released = dict(self._released.items() - known.released.items())
             self.memory = structs.replace(
                 self.memory,
                 recorded=dict.fromkeys(known.subjects, known.revision) | self.memory.recorded,
@@ -111,10 +105,8 @@ def _edits(last: Statement, terms_of: Callable[[str], Terms]) -> dict[Undone, No
 def _says_all(one: Statement, other: Statement) -> bool:
     """Whether `one` has the other's terms and builds, and all its acts."""
     return (
-        (one.terms, one.absent, one.builds, one.files, one.refused)
-        == (other.terms, other.absent, other.builds, other.files, other.refused)
+        (one.terms, one.absent, one.builds, one.files)
+        == (other.terms, other.absent, other.builds, other.files)
         and set(one.undone) >= set(other.undone)
         and one.reopened.items() >= other.reopened.items()
-        and one.released.items() >= other.released.items()
-        and (one.losses or 0) >= (other.losses or 0)
     )

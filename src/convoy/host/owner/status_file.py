@@ -37,7 +37,6 @@ class Report(Struct, kw_only=True):
     closed: dict[str, list[str]] = {}  # by model: how those hold it tighter than this host's file does
     files: list[str] = []  # the builds in the folder, as MODEL/SHA256
     stuck: list[str] = []  # the models whose file is refused, or waits for a run's seat
-    on_hold: list[str] = []  # the models and builds that wait for `reopen` after an accepted loss
     ticket: str = ""  # for the next `Order`. It changes once the brokers have saved one
     written_at: float = field(default_factory=time.time)
 
@@ -47,7 +46,6 @@ class Order(Struct):
 
     ticket: str
     builds: list[str]
-    released: list[str] = []  # models and builds whose hold ends, and whose limits stay
 
 
 def status_file(config: HostConfig) -> Path:

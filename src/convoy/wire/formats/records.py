@@ -23,6 +23,7 @@ class Kind(IntEnum):
     EXCHANGE_PART = 21  # of a large exchange, before the EXCHANGE record that names it; marks count them
     WARNINGS = 22  # the units' counts, if they have changed, before the ROWS of that mark; the newest counts
     INPUT_SUMS = 23  # by which images are checked, after the ROWS of that mark; the newest counts
+    INHERITED = 31  # empty. It follows the records that were copied from a run that lost its brokers
 
 
 class Job(Struct, frozen=True):

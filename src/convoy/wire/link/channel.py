@@ -9,7 +9,7 @@ import socket
 import struct
 import sys
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from typing import Any, Protocol
@@ -21,7 +21,7 @@ from convoy.capabilities import OURS, Software
 from convoy.errors import Refused
 from convoy.wire.link import parcels
 from convoy.wire.link.parcels import BULK, FRAME_LIMIT_BYTES, KEEPALIVE, MORE, PIECE_BYTES, PROMPT, Lane
-from convoy.wire.trust.handshake import AboutKeys, WriteOff
+from convoy.wire.trust.handshake import AboutKeys
 from convoy.wire.trust.identity import PEOPLE, Identity
 
 log = logging.getLogger(__name__)
@@ -76,7 +76,6 @@ class Link(WSListener):
         self.on_arriving: Callable[[], None] | None = None  # some bytes of a message have come
         self.on_room: Callable[[], None] | None = None  # called once, when half the budget is free
         self.on_keys: Callable[[Link, AboutKeys], None] | None = None
-        self.on_write_offs: Callable[[list[WriteOff]], None] | None = None
         self._loop = asyncio.get_running_loop()
         self._finished = asyncio.Event()
         self._handler = greeter
@@ -205,10 +204,6 @@ class Link(WSListener):
     def send_about_keys(self, message: AboutKeys) -> None:
         if not self.closed:
             self._write(bytes([parcels.KEYS]) + msgspec.msgpack.encode(message))
-
-    def send_write_offs(self, notices: Iterable[WriteOff]) -> None:
-        for notice in () if self.closed else notices:
-            self._write(bytes([parcels.WRITE_OFFS]) + msgspec.msgpack.encode([notice]))
 
     # What picows and the ticker call.
 
@@ -342,8 +337,6 @@ class Link(WSListener):
                 return self._decode(parcel)
         elif kind == parcels.KEYS and self.on_keys:
             self.on_keys(self, msgspec.msgpack.decode(payload[1:], type=AboutKeys))
-        elif kind == parcels.WRITE_OFFS and self.on_write_offs:
-            self.on_write_offs(parcels.parcel_decoder(WriteOff)(payload[1:]))
         elif kind != KEEPALIVE and (self.software == OURS or not self._proven):
             raise ValueError(f"kind {kind}")
         return []

@@ -125,9 +125,6 @@ class Greeter:
             self.public_tls or self._is_issued_here(shown)
         ):
             raise Denied(f"its TLS certificate is not the one that the broker serves; {_NAME_THE_PROXY}")
-        if credentials := self._credentials:
-            credentials.write_offs.watch(link, peer.name)
-            link.on_write_offs = credentials.write_offs.add
         if certificate.number < self._oldest:
             raise Unavailable(certificate.why_void())
         return peer
@@ -223,13 +220,11 @@ async def dial(
     """
 
     def prove(statement: bytes) -> Proof:
-        signers = credentials.write_offs.signers()
-        return Proof(credentials.certificate.der, credentials.sign(statement), origin(), OURS, signers)
+        return Proof(credentials.certificate.der, credentials.sign(statement), origin(), OURS)
 
     def establish(link: Link, broker: Identity, verdict: Welcome | Enrolled) -> None:
         if isinstance(verdict, Welcome):
             link.software = verdict.software
-            credentials.write_offs.disown(verdict.disowned)
             if verdict.intermediates:  # before any request, so that a command is renewed before it ends
                 renewal.follow(credentials, link, verdict.intermediates)
         link.on_keys = partial(renewal.follow, credentials)

@@ -20,7 +20,7 @@ PIECE_BYTES = 32 * 1024  # a step waits behind a few of these at most: each is 1
 FRAME_LIMIT_BYTES = 1 + PIECE_BYTES
 # Of a host's parcel and its objects. A sound part of an offer has 5 MiB, which grow 40 times at most.
 DECODED_LIMIT_BYTES = 224 << 20
-PROMPT, BULK, MORE, KEEPALIVE, KEYS, WRITE_OFFS = 0, 1, 2, 4, 5, 6  # MORE is added to a lane
+PROMPT, BULK, MORE, KEEPALIVE, KEYS = 0, 1, 2, 4, 5  # MORE is added to a lane
 
 _HEADER = bytes(6)  # room for the kind, MessagePack's mark of a long array, and its length
 _ARRAY = 0xDD

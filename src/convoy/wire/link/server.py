@@ -39,7 +39,6 @@ from convoy.wire.trust.handshake import (
     Renew,
     Taken,
     Welcome,
-    WriteOff,
     token_sha256,
 )
 from convoy.wire.trust.identity import (
@@ -119,8 +118,6 @@ class Server:
         self.address = ""  # with the real port, if 0 was asked for
         self._accept = accept
         self.on_origin: Callable[[str, bytes], None] = lambda broker, origin: None  # as in its Proof
-        self.signer: Callable[[], bytes] = bytes  # for a notice
-        self.is_twin: Callable[[bytes], bool] = lambda signer: False  # whether that is a copy of a broker
         self.renewer = Renewer(credentials, authority)
         self._redeem = redeem
         self._meet = meet
@@ -128,7 +125,6 @@ class Server:
         self._links: weakref.WeakKeyDictionary[Link, Certificate | None] = weakref.WeakKeyDictionary()
         self._revocations: list[Revocation] = []
         self.enforced: frozenset[str] = frozenset()  # their ids
-        self._written_off: dict[str, WriteOff] = {}  # as the links have been told
         self._enrolments = Attempts(FAILED_ENROLMENTS, 1.0)
 
     async def open(self, address: str, http: Http | None) -> None:
@@ -174,42 +170,11 @@ class Server:
             if certificate and self.is_revoked(certificate):
                 link.close("these credentials were revoked")
 
-    def write_off(self, brokers: frozenset[str]) -> None:
-        """Tells every party that has a link now, or dials later, of these and any others heard of."""
-        credentials, write_offs = self.credentials, self.credentials.write_offs
-        names = sorted(brokers | write_offs.names)
-        write_offs.add(self._notice(name) for name in names if not write_offs.is_signed(name))
-        if write_offs.notices != self._written_off:
-            # Our own goes last, as whoever hears that one hangs up.
-            own = credentials.identity.name
-            self._written_off = dict(sorted(write_offs.notices.items(), key=lambda item: item[0] == own))
-            for link, certificate in list(self._links.items()):
-                if certificate:
-                    link.send_write_offs(self._written_off.values())
-
-    def _notice(self, broker: str) -> WriteOff:
-        notice = WriteOff(broker, self.credentials.certificate.der, signer=self.signer())
-        notice.signature = self.credentials.sign(notice.statement)
-        return notice
-
-    def hear(self, notice: WriteOff) -> None:
-        """Takes a notice from anyone, if a broker that is not written off itself has signed it."""
-        write_offs = self.credentials.write_offs
-        signer = self.credentials.signing_broker(notice.certificate, notice.signature, notice.statement)
-        if signer is None or signer in write_offs.names:
-            raise Denied("no broker in good standing has signed that notice")
-        self.renewer.check(Certificate(notice.certificate, self.credentials.ca))
-        if self.is_twin(notice.signer):
-            raise Denied("a copy of this cluster has signed that notice")
-        write_offs.add([notice])
-
     def admit(self, link: Link, certificate: Certificate, proof: handshake.Proof) -> None:
         """Gives a proven peer's link to its handler."""
         peer = certificate.identity
         if self.is_revoked(certificate):
             raise Barred(f"the credentials of {peer} were revoked; ask the operator for a new invitation")
-        if self._written_off:  # before any refusal, so that one of them hears it too
-            link.send_write_offs(self._written_off.values())
         self.renewer.check(certificate)
         if peer.role == "broker" and proof.origin:
             self.on_origin(peer.name, proof.origin)
@@ -221,7 +186,7 @@ class Server:
         if peer.role != "broker":  # each records its own
             self.renewer.note_use(certificate)
         link.on_keys = partial(self._hear_about_keys, certificate)
-        link.send(Welcome(OURS, self.renewer.intermediates, list(filter(self.is_twin, proof.signers))))
+        link.send(Welcome(OURS, self.renewer.intermediates))
         link.establish(peer, *accepted, _SILENCE_LIMIT_S[peer.role])
 
     def _hear_about_keys(self, proven: Certificate, link: Link, message: AboutKeys) -> None:
@@ -339,10 +304,6 @@ class _Doorman:
             self._answered = True
             if isinstance(message, Enrol):
                 self._enrolling = asyncio.get_running_loop().create_task(self._enrol(link, message))
-                return
-            if isinstance(message, WriteOff):
-                self._server.hear(message)
-                link.close()
                 return
             certificate = Certificate(message.certificate, self._credentials.ca)
             certificate.check_proof(message.signature, handshake.statement("dialler", *self._context))

@@ -18,8 +18,6 @@ EVERYONE = "*"
 Names = tuple[str, ...]
 Number = Annotated[int, Meta(ge=0, le=1 << 52)]
 Position = tuple[int, int]  # the epoch and index of an entry of the directory
-GenerationId = tuple[int, bytes]  # the number and nonce of a time between two accepted losses
-FIRST_GENERATION: GenerationId = (0, b"")
 
 
 class Terms(Struct, frozen=True, omit_defaults=True):
@@ -93,15 +91,6 @@ class Shared(Struct, frozen=True):
     hosts: Names
 
 
-class Heard(Struct, frozen=True):
-    """A supplier's closings and hosts, as a host of protocol 6 gave them back after a loss. It is stored."""
-
-    generation: GenerationId
-    position: Position
-    shared: tuple[Shared, ...]
-    hosts: Names
-
-
 class Statement(Struct, frozen=True):
     """A host's terms and builds, and its owner's acts. It is stored. The highest `revision` is the newest.
 
@@ -116,16 +105,8 @@ class Statement(Struct, frozen=True):
     recorded: dict[str, Number] = {}  # by subject: the revision under which it saw the same saved
     undone: tuple[Undone, ...] = ()
     reopened: dict[str, Position] = {}  # by build: the newest closings that it knew of, at `reopen`
-    released: dict[str, Position] = {}  # likewise by subject, where it ends a hold and lifts nothing
-    losses: Number | None = None  # the number of the generation that it has heard of. None before protocol 7
-    refused: Names = ()  # its owner's files that it cannot prepare, as builds. Only after a loss
-    # Only in what protocol 6 stored. See `broker.directory.early_losses`.
-    generation: GenerationId = FIRST_GENERATION
-    recalled: Heard | None = None
-
-    def recorded_after(self, revision: int) -> set[str]:
-        """The subjects that a directory has lost, if it has only that revision."""
-        return {subject for subject, at in self.recorded.items() if at > revision}
+    released: dict[str, Position] = {}  # only up to 0.6.0: see `broker.directory.overridden`
+    losses: Number | None = None  # None before protocol 7. Its value means nothing any more
 
     @property
     def of_models(self) -> dict[str, Terms]:

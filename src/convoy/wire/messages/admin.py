@@ -35,17 +35,20 @@ class RemoveBroker(Change):
     name: str
 
 
-class Override(Change):
-    """Let the logs that wait for brokers that are gone for good go on without them.
+class Vouch(Change):
+    """Say that no broker's data was restored, so that the brokers wait for nobody's word. Reply: Done."""
 
-    Reply: Done, with a statement of what may be lost. Nothing changes unless `accept_loss` is set.
+    code: str = ""  # see `machine_code`. On a broker's machine, the session fills it in.
+
+
+class GiveUp(Change):
+    """Remove brokers whose data is gone for good, though runs' logs still need them.
+
+    Reply: Done, with a statement of what is lost. Nothing changes unless `accept_loss` is set.
     """
 
-    lost: list[str]
+    brokers: list[str]  # or sites
     accept_loss: bool = False
-    code: str = ""  # see `override_code`. On a broker's machine, the session fills it in.
-    keep: str = ""  # where histories have parted, a broker of the one that is to go on
-    without_hosts: bool = False  # write off a majority though most hosts are out of reach too
 
 
 class SetRetention(Change):
@@ -141,7 +144,7 @@ class Revoke(Change):
     name: str | None = None
     only_known: bool = False  # refuse a party that the brokers have not heard of
     in_doubt: bool = False  # of a host, even while the brokers cannot tell whether it will last
-    code: str = ""  # for that, as in Override
+    code: str = ""  # for that, as in Vouch
 
 
 class SetMetricsToken(Change):
@@ -151,7 +154,7 @@ class SetMetricsToken(Change):
 
 
 OperatorRequest = (
-    AddBroker | RemoveBroker | Override | SetRetention | Invite | Withdraw | GetMembers | Revoke
+    AddBroker | RemoveBroker | Vouch | GiveUp | SetRetention | Invite | Withdraw | GetMembers | Revoke
     | SetMetricsToken | SetSites | RetireSite | SetShare | ClaimArchive
 )  # fmt: skip
 AnyRequest = CustomerRequest | OperatorRequest

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from convoy.scenario.model.interface import Interface, ProbedStart
-from convoy.wire.messages.access_policy import FIRST_GENERATION, GenerationId, Position, Shared, Statement
+from convoy.wire.messages.access_policy import Position, Shared, Statement
 from convoy.wire.trust.revocation import Revocation
 
 PLACE_STEPS_PER_S = 100  # a place is sized for a run of this pace
@@ -114,15 +114,7 @@ class Elsewhere(Message):
     unsaved: list[Shared] = []  # what the broker has heard, and its directory lacks
     saved_revision: int = 0  # of this host's statement in that directory
     files: list[str] = []  # the builds that are any host's file there. They need no closing of their own
-    generation: GenerationId = FIRST_GENERATION
     hosts: list[str] = []  # the supplier's lasting ones in that directory
-    # The subjects that were not reopened since that generation began. None until the directory is of it.
-    on_hold: list[str] | None = []
-
-    @property
-    def rank(self) -> tuple[int, bool, Position]:
-        """Higher for a later directory."""
-        return self.generation[0], self.on_hold is not None, self.position
 
 
 class Load(Message):
@@ -181,7 +173,7 @@ class Pulse(Message):
 class Brokers(Message):
     """Broker to host: whom to dial. Of the proven lists, the one with the highest `version` counts."""
 
-    version: tuple[int, int, int]  # the overrides, as one may take the list back; its entry's epoch and index
+    version: tuple[int, int, int]  # `log.model.Past.overrides`, and its entry's epoch and index
     addresses: dict[str, str]  # name: "host:port"
     proven: bool  # the broker had caught up. Any other list may be old, and only adds brokers
 

@@ -42,17 +42,16 @@ class Beat(Part):
     lacks_room: bool = False  # its disk is full, as opposed to hanging or giving errors
     spare_memory_bytes: int = 0  # of its budget for runs under way
     origin: bytes = b""  # of its store: an encoded `log.model.Origin`
-    has_undone_stores: bool = False  # as of its start
-    code_digest: bytes = b""  # of its override code, which any broker takes
+    code_digest: bytes = b""  # of its `machine_code`, which any broker takes
     code_folder: str = ""  # where it keeps that
-    brokers_rank: tuple[int, int, int] = (0, 0, 0)  # that directory's settled overrides; the list's position
+    brokers_rank: tuple[int, int] = (0, 0)  # the position of that list's last change
     missed_suppliers: frozenset[str] = frozenset()  # those of its runs that it has not heard just now
     wants_hosts: bool = True  # False: `heard_hosts` are of no use to it, and may be left out
     slow: bool = False  # see `upkeep.slowness`
     has_archive: bool = False
     archive_trouble: str = ""  # with one of the batches that fall to it
     trips_ms: dict[str, int] = {}  # its round trip to each supplier, if it has a site
-    home: str = ""  # stands for its machine and its data folder
+    home: str = ""
     boot: str = ""  # stands for those, and for that machine's last start
     began_empty: bool = False  # this process found no data
     archive_handicap: int = 0  # see `upkeep.ownership`
@@ -122,6 +121,13 @@ class ReadJob(Part):
     has_rows: bool = False  # as in `requests.GetJob`
 
 
+class ReadEnded(Part):
+    """Answer: some of the log's records from this index on; none from a broker that lacks its end."""
+
+    log: str
+    first_index: int
+
+
 class ReadExchange(Part):
     """Of a run with rows. Answer: a record's data, which is empty if the run has no exchange; or None."""
 
@@ -140,7 +146,7 @@ class ReadInputs(Part):
 class ReadTable(Part):
     """Answer: the encoded Numbers; none at all from a broker that is sure to have no copy; or None.
 
-    False says that its log was ended empty, after an override.
+    False says that its log was ended empty, as its brokers were given up.
     """
 
     log: str
@@ -167,38 +173,6 @@ class Recall(Part):
     cases: list[Case]
 
 
-class AtRisk(Part):
-    """Answer: Risks."""
-
-    lost: list[str]
-
-
-class GetHistory(Part):
-    """Answer: the `History` of this broker's directory, and the brokers that it hears."""
-
-
-class Risks(Struct, array_like=True):
-    """What one broker has to say against writing some brokers off."""
-
-    logs: list[str]  # those that it holds, and that cannot go on safely without them
-    heard: list[str]  # those of them that are up, as far as it can tell
-    version: int  # of its directory
-    unended: list[str]  # all that it holds and that may still grow
-
-
-class FindDoomed(Part):
-    """Answer: Doomed, for the logs of which none of these brokers has a record; None if one did not say."""
-
-    brokers: list[str]
-
-
-class Doomed(Struct, array_like=True):
-    """What an override would lose altogether."""
-
-    runs: list[str]
-    batches: list[str]  # whose runs share a table that is lost
-
-
 class Census(Part):
     """Answer: a `logs.Copy` for each of the logs, or None if the directory has not reached this version."""
 
@@ -221,23 +195,19 @@ class Exposure(Struct, array_like=True):
     logs_to_move: dict[str, int]  # how many, by their members
 
 
-class FindSeal(Part):
-    """Answer: whether the archives have the batch, which is then sealed again. None if it cannot tell."""
-
-    batch: str
+class GetDoubt(Part):
+    """Answer: the broker's StartupState. See `broker.restore.startup_check`."""
 
 
-class Vouch(Part):
-    """Answer: Vouching. See `broker.restore.startup_check`."""
-
-    overrides: int  # that the asker knows of
+class TakeVouching(Part):
+    """An operator has said that the broker's disk is current. Answer: True."""
 
 
-class Vouching(Struct, array_like=True):
-    """Whether a broker is in doubt."""
+class Rebuild(Part):
+    """Has the broker begin these logs anew from its own copies. See `upkeep.lost_logs`. Answer: True."""
 
-    state: StartupState
-    sure_since_unix_s: float  # if it is not: since when its cluster has always had such a broker
+    version: int  # of the directory's entry that has chosen it for them
+    logs: list[str]
 
 
 class ReadStopwatch(Part):
@@ -262,13 +232,6 @@ class Delay(Struct, array_like=True):
 
     least_s: float
     usual_s: float
-
-
-class ReadUndone(Part):
-    """Answer: a `salvage.Page` of this log, from the stores that the broker has set aside."""
-
-    log: str
-    first_index: int
 
 
 class Glance(Part):
@@ -302,26 +265,24 @@ class AskSeats(Part):
 
 Question = (
     AskSeats
-    | Vouch
-    | FindSeal
+    | GetDoubt
+    | TakeVouching
+    | Rebuild
     | Glance
-    | ReadUndone
     | ReadStopwatch
     | Store
     | Propose
     | Survey
     | ReadJob
+    | ReadEnded
     | ReadExchange
     | ReadInputs
     | ReadTable
     | ReadRows
     | Judge
     | Recall
-    | AtRisk
-    | FindDoomed
     | Census
     | FindExposure
-    | GetHistory
     | GetDelays
     | ReadBack
     | ReadArchived

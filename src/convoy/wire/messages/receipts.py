@@ -14,23 +14,12 @@ MOST_RECEIPTS = 32
 _Small = Annotated[bytes, Meta(max_length=4096)]
 
 
-class Signer(Struct, frozen=True, array_like=True):
-    """Which process signed a receipt or a notice, and when. A copy of a broker has its key too."""
-
-    broker: str
-    home: str  # stands for its machine and its data folder
-    unix_s: float
-
-
 class Saved(Struct, array_like=True):
     """What a receipt says: the epoch and index of a saved record of each of a few logs."""
 
-    overrides: int
+    overrides: int  # see `log.model.Past`
     positions: dict[str, tuple[int, int]]
     digest: bytes = b""  # of the directory's record, as restored brokers may give its position to another
-    waivers: int | None = None  # a later one may void it. None before 0.5.0, when each override counted
-    generation: tuple[int, bytes] = (0, b"")  # its number and nonce
-    signer: Signer | None = None  # None before 0.6.0
 
 
 class Receipt(Message):

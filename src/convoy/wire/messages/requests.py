@@ -65,7 +65,6 @@ class Given(Reply):
     """Broker to client: a receipt for the directory, whenever that has grown."""
 
     receipt: Receipt
-    disowned: list[Receipt] = []  # those that it showed, and that a copy of the cluster had signed
 
 
 # Changing anything
@@ -81,14 +80,14 @@ class Ticket(Struct, frozen=True):
 class GetTicket(Request):
     """Reply: Issued. It changes nothing."""
 
-    local: bool = False  # for an Override
+    may_be_stale: bool = False  # for a Vouch, which brokers without a majority take too
 
 
 class Issued(Reply):
     """A new ticket."""
 
     ticket: Ticket
-    code_folders: list[str] = []  # for an operator: where the brokers keep their override codes
+    code_folders: list[str] = []  # for an operator: where the brokers keep their codes; see `machine_code`
 
 
 class Change(Request, kw_only=True):
@@ -290,7 +289,7 @@ class BrokerList(Reply):
     stale: bool = False  # the broker has no majority, so its list may be old
     retention_days: float | None = None
     doubt: str | None = None  # why it serves no customer, though it has not halted
-    suspended_retention_days: float | None = None  # the setting, if an override has put it out of force
+    suspended_retention_days: float | None = None  # the setting, if a vouching has put it out of force
     removed: list[str] = []
     survives: Survival | None = None  # if it was asked for, and the brokers can tell
     shares: dict[str, float] = {}  # of the companies that were given one

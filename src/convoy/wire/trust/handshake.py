@@ -2,7 +2,7 @@
 
     dialler:  GET /link?PROTOCOL.NONCE
     broker:   Challenge                   (or HTTP 426, for another protocol)
-    dialler:  Proof, Enrol or WriteOff
+    dialler:  Proof or Enrol
     broker:   Welcome, Enrolled or Refusal
 
 The proofs travel inside the WebSocket because a proxy that inspects TLS cannot pass a client certificate on.
@@ -39,9 +39,8 @@ class Proof(_Step):
 
     certificate: bytes
     signature: bytes
-    origin: bytes = b""  # from a broker: an encoded `broker.restore.twins.Caller`
+    origin: bytes = b""  # from a broker: an encoded `broker.broker.Caller`
     software: Software = Software()
-    signers: list[bytes] = []  # of the newest notices that it keeps
 
 
 class Enrol(_Step):
@@ -50,19 +49,6 @@ class Enrol(_Step):
     token: str
     name: str
     public_key: bytes  # a P-256 point
-
-
-class WriteOff(_Step):
-    """A broker's signed word that `broker` is written off. That one gets it instead of a Proof."""
-
-    broker: str
-    certificate: bytes = b""  # both empty if only the name was kept, as before 0.5.0
-    signature: bytes = b""
-    signer: bytes = b""  # an encoded `messages.receipts.Signer`; empty before 0.6.0
-
-    @property
-    def statement(self) -> bytes:
-        return b"\n".join(filter(None, [b"convoy write-off", self.broker.encode(), self.signer]))
 
 
 class Intermediates(_Step):
@@ -107,7 +93,6 @@ class Welcome(_Step):
 
     software: Software = Software()
     intermediates: Intermediates | None = None
-    disowned: list[bytes] = []  # those of the Proof's signers that are of a copy of the cluster
 
 
 class Enrolled(_Step):
@@ -124,7 +109,7 @@ class Refusal(_Step):
     revoked: bool = False
 
 
-FromDialler = Proof | Enrol | WriteOff
+FromDialler = Proof | Enrol
 AboutKeys = Intermediates | Renew | Renewed | Taken  # at any time after the Welcome
 FromBroker = Challenge | Welcome | Enrolled | Refusal
 

@@ -23,7 +23,6 @@ from convoy.file_io import locked, sync_folder
 from convoy.wire.trust.key_files import read, read_certificates, read_key, rewrite, write_key, write_secret
 from convoy.wire.trust.revocation import Holder, Key
 from convoy.wire.trust.revocation import Role as Role
-from convoy.wire.trust.write_offs import WriteOffs
 
 InvitedRole = Literal["host", "customer", "viewer", "operator"]
 PEOPLE = ("customer", "viewer", "operator")  # the roles that make requests
@@ -233,7 +232,6 @@ class Credentials:
         self.certificate = Certificate(der, ca)
         self.identity = self.certificate.identity
         self.cluster = cluster_of(ca)  # the folder may have served another before
-        self.write_offs = WriteOffs(folder, self.cluster, shared=self.identity.role not in ("host", "broker"))
         self._key = key
         self._next_key: ec.EllipticCurvePrivateKey | None = None
         self.oldest = 0  # the number of the first intermediate that is not known to be void

@@ -1,7 +1,7 @@
 """The code by which an operator shows access to a broker's machine.
 
 Brokers that were restored have forgotten whom they revoked since, so credentials alone must not end their
-doubt or their halt. A broker draws a new code at every start, so no backup has one that works.
+doubt. A broker draws a new code at every start, so no backup has one that works.
 """
 
 import hashlib
@@ -16,7 +16,7 @@ CODE_BYTES = 12
 
 def path_of(folder: Path, credentials: Credentials) -> Path:
     """The name is fixed, so that a broker can have a client read no other file, and no other cluster's."""
-    return folder / f"override-code-{credentials.cluster}"
+    return folder / f"machine-code-{credentials.cluster}"
 
 
 def read(folder: str, credentials: Credentials) -> str:

@@ -1,0 +1,163 @@
+"""Runs that lose their own majority for good, while the directory keeps its own."""
+
+import pytest
+from support import toys
+from support.front import OPERATOR, batch_of, ring
+from support.restores import cut, with_known_hosts
+
+from convoy.broker.runs import successors
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages import admin
+from convoy.wire.messages import requests as rq
+
+STEPS = 200
+LOST = ["b4", "b5"]
+
+
+def with_a_run_on_the_lost(seed=0, steps=STEPS, after_s=4):
+    """Gives the cluster, a run that has b4 and b5 among its members, and its third member."""
+    cluster, _ = with_known_hosts(seed, brokers=5)
+    while True:  # replicas are drawn by lot
+        runs = cluster.submit([ring(steps)] * 4)
+        for run in runs:
+            if {*LOST} < {*(members := cluster["b4"].logs.members(run))}:
+                cluster.run(after_s)
+                return cluster, run, min(members)
+
+
+def lose(cluster, how="dead"):
+    for name in LOST:
+        cluster[name].kill(empty_disk=how == "emptied")
+    for name in LOST if how == "emptied" else ():
+        cluster[name].boot()
+    if how == "cut off":
+        cluster.network.cut(LOST, ["b1", "b2", "b3"])
+        for name in LOST:
+            cluster[name].boot()
+    cluster.run(8)
+
+
+def give_up(cluster):
+    said = cluster.demand(admin.GiveUp(LOST, True), "b1", OPERATOR).text
+    cluster.until(lambda: {*LOST} <= cluster["b1"].broker.cluster.directory.removed)
+    for name in LOST:
+        cluster[name].kill()
+    return said
+
+
+def successor_of(cluster, run):
+    (old,) = cluster.finish([run])
+    assert old.state == "failed" and "as an operator accepted" in old.error
+    return old.error.rpartition(" ")[2]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("how", ["dead", "emptied", "cut off"])
+def test_the_rows_that_are_left_stay_readable_and_a_new_run_goes_on_from_them(how, seed):
+    cluster, run, survivor = with_a_run_on_the_lost(seed)
+    right = toys.lockstep(ring(STEPS))
+    lose(cluster, how)
+    kept = cluster[survivor].logs.last_mark(run, Kind.ROWS)
+    assert cluster.status([run], "b1")[0].state == "stalled" and 0 < kept < STEPS
+    preview = cluster.demand(admin.GiveUp(LOST), "b1", OPERATOR).text
+    assert run in preview and "Nothing was changed" in preview
+    cluster.run(5)
+    assert cluster.status([run], "b1")[0].state == "stalled"
+
+    cut(cluster, cluster.hosts)
+    give_up(cluster)
+    new = successor_of(cluster, run)
+    cluster.run(5)
+    rows = cluster.rows(run)
+    assert rows and rows == right[: len(rows)] and len(rows) <= kept + 1
+    assert cluster.rows(new) == rows, "no host has computed anything since"
+    cut(cluster, cluster.hosts, False)
+    assert cluster.finish([new])[0].state == "finished" and cluster.rows(new) == right
+    assert cluster.rows(run) == rows
+    assert all(
+        {run, new} <= cluster[name].runs() and not cluster[name].logs.losses for name in cluster.live()
+    )
+    cluster.until(
+        lambda: not any(run in str(copy) for h in cluster.hosts.values() for copy in h.agent.copies)
+    )
+
+
+def test_a_finished_run_stays_finished_and_gets_its_replicas_back():
+    cluster, run, _ = with_a_run_on_the_lost(steps=3)
+    (before,) = cluster.finish([run])
+    cluster.run(2)
+    lose(cluster)
+    assert "No saved row is lost" in give_up(cluster)
+    cluster.run(5)
+    assert cluster.status([run]) == [before] and cluster.rows(run) == toys.lockstep(ring(3))
+    assert all(cluster[name].logs.ended(run) for name in cluster.live())
+    assert not cluster["b1"].broker.cluster.directory.successors
+
+
+def test_an_end_that_the_survivor_holds_but_does_not_know_to_be_saved_finishes_nothing():
+    cluster, run, survivor = with_a_run_on_the_lost(steps=40, after_s=0)
+    replica = cluster[survivor].logs._state.replicas[run]
+    assert cluster.clock.run_until(lambda: replica.head.end, 60, 0.0001) and not cluster[survivor].logs.ended(
+        run
+    )
+    cluster.network.cut(LOST, [survivor])
+    lose(cluster)
+    assert not cluster[survivor].logs.ended(run)
+    give_up(cluster)
+    new = successor_of(cluster, run)
+    assert cluster.finish([new])[0].state == "finished" and cluster.rows(new) == toys.lockstep(ring(40))
+
+
+def test_a_new_master_goes_on_copying_where_the_last_one_stopped(monkeypatch):
+    monkeypatch.setattr(successors, "_PAGE_BYTES", 1)
+    cluster, run, _ = with_a_run_on_the_lost()
+    lose(cluster)
+    cluster.demand(admin.GiveUp(LOST, True), "b1", OPERATOR)
+
+    def copier():
+        new = cluster["b1"].broker.cluster.directory.successors.get(run, "")
+        leaders = [name for name in cluster.live() if cluster[name].logs.leads(new)]
+        return [name for name in leaders if cluster[name].logs.last_mark(new, Kind.ROWS) > 0]
+
+    assert cluster.clock.run_until(copier, 60, 0.001)
+    (name,) = copier()
+    assert not cluster[name].logs.last_index(
+        cluster[name].broker.cluster.directory.successors[run], Kind.INHERITED
+    )
+    cluster[name].kill()
+    cluster[name].boot()
+    new = successor_of(cluster, run)
+    assert cluster.finish([new])[0].state == "finished" and cluster.rows(new) == toys.lockstep(ring(STEPS))
+
+
+def test_a_run_that_was_cancelled_meanwhile_has_no_successor():
+    cluster, run, _ = with_a_run_on_the_lost()
+    lose(cluster)
+    cluster.ask(rq.Cancel(batch_of([run])), "b1")
+    give_up(cluster)
+    assert cluster.finish([run])[0].state == "cancelled" and cluster.rows(run)
+    assert run not in cluster["b1"].broker.cluster.directory.successors
+
+
+def test_brokers_that_are_up_or_have_not_been_heard_are_not_passed_over():
+    cluster, _, _ = with_a_run_on_the_lost()
+    assert "b4 is up" in cluster.refusal(admin.GiveUp(["b4"], True), "b1", OPERATOR)
+    assert "no broker" in cluster.refusal(admin.GiveUp(["b9"], True), "b1", OPERATOR)
+    lose(cluster)
+    assert "b5 must say what is left" in cluster.refusal(admin.GiveUp(["b4"], True), "b1", OPERATOR)
+
+
+def test_removing_them_loses_nothing_and_names_the_way_on():
+    cluster, run, _ = with_a_run_on_the_lost()
+    lose(cluster)
+    for name in LOST:
+        cluster.demand(admin.RemoveBroker(name), "b1", OPERATOR)
+    cluster.run(20)
+    listing = cluster.demand(rq.GetBrokers(), "b1", OPERATOR).brokers
+    assert "convoy broker give-up b4 b5" in listing[-1].waits_because
+    for name in LOST:
+        cluster[name].boot()
+    cluster.until(lambda: {*LOST} <= cluster["b1"].broker.cluster.directory.removed)
+    for name in LOST:
+        cluster[name].kill()
+    assert cluster.finish([run])[0].state == "finished"

@@ -1,1 +1,0 @@
-"""Backups, restores, trials of them, deletions and the retention, in any order, around archives that fail."""
