@@ -256,6 +256,7 @@ def test_the_upgrade_opens_no_model_and_closes_none_that_0_5_had_opened():
 
 def test_a_build_of_0_4_keeps_what_it_last_published():  # bug 175
     whole = structs.replace(toys.interface("ash"), sha256="0", parameters=(Variable("p"), Variable("secret")))
+    whole = structs.replace(whole, outputs=tuple(structs.replace(v, start=None) for v in whole.outputs))
     published = structs.replace(whole, customers=("a",), parameters=whole.parameters[:1])
     ash = Supplier(1, [ModelKnown("ash/toy", (msgpack.encode(published),))])
     assert narrowed(whole, ash.directory.suppliers.closings["ash"].terms_of("toy/0")) == published

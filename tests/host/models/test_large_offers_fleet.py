@@ -19,7 +19,7 @@ def test_a_fleet_is_up_once_its_offer_has_arrived_and_a_new_model_sends_no_other
     table = var("map", 5, "parameter", 0, inner='<Dimension start="650"/>' * 2)
     lab.fmu("motor", [U, Y, table], fmi=3, step="R[2] += h;")
     tiny = lab.fmu("tiny", [U, Y])
-    lab.up(more="link_mbit_s = 6")
+    lab.up(more='link_mbit_s = 6\ndefaults.values = ["*"]')
     fleet = Fleet(lab.dir)
     with Client(fleet.profile) as client:
         assert [each.name for each in client.models().models] == ["motor", "tiny"]

@@ -36,7 +36,7 @@ def test_a_bad_entry_of_the_folder_is_named(lab, bad):
 def test_a_model_whose_interface_is_too_large_is_named(lab):
     lab.fmu("good", [U, Y], step="R[2] += h;")
     lab.fmu("motor", [U, Y, table(800)], fmi=3)
-    assert "publish fewer `parameters`" in lab.up()
+    assert "publish fewer `values`" in lab.up(more='defaults.values = ["*"]')
     assert lab.run({"a": "good"})["a.y"][-1] == pytest.approx(1)
 
 

@@ -12,7 +12,7 @@ from convoy.wire.messages.offers import build_of
 
 NO_ROOM = (
     "a broker has no room for it, as the offers of all this supplier's hosts are past its limit; "
-    "offer fewer models, or publish fewer `parameters` or `outputs`"
+    "offer fewer models, or publish fewer `values`, `parameters` or `outputs`"
 )
 
 

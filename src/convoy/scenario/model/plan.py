@@ -263,7 +263,7 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     any_step: tuple[str, ...] = ()  # the units that say so
     guesses: tuple[str, ...] = ()  # each UNIT.INPUT that has a value in `parameters`, but is connected
     vehicle_units: dict[str, str] = {}  # as the scenario has them
-    builds: tuple[str, ...] = ()  # remarks on those that were not current or not sound at its submission
+    builds: tuple[str, ...] = ()  # remarks on those that were not current at its submission
 
 
 class Plan(Struct, frozen=True):

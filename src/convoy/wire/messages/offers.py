@@ -25,7 +25,7 @@ PART_BYTES = 1 << 20
 LISTING_BYTES = 1 << 10  # what a broker counts for each host that offers a model
 _MAX_DIMENSIONS = 64
 MAX_NAMING_CHARACTERS = 1024  # a broker keeps these decoded. A file's name has at most 255
-_ADVICE = "publish fewer `parameters` or `outputs`"
+_ADVICE = "publish fewer `values`, `parameters` or `outputs`"
 
 
 class Malformed(Refused):
