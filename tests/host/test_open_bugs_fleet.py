@@ -118,13 +118,13 @@ def test_a_model_that_never_ends_keeps_its_rows_in_the_reference(lab):  # bug 24
     assert lab.reference("--hang-timeout", "10")["a.y"][-1] == 10
 
 
-@still_open("bug 3610: a group's CPU is divided equally")
-def test_usage_gives_a_busy_model_more_cpu_than_an_idle_one_in_its_group(lab):
+@pytest.mark.parametrize("images", ["true", "false"])
+def test_usage_gives_a_busy_model_more_cpu_than_an_idle_one_in_its_group(lab, images):  # bug 3610
     lab.fmu("busy", [U, Y], step="for (volatile int i = 0; i < 9999999; i++);")
-    lab.fmu("idle", [U, Y])
-    lab.up()
+    lab.fmu("idle", [U, Y], step="usleep(20000);")
+    lab.up(more=f"defaults.images = {images}")
     lab.columns(lab.submit(lab.scenario("run", {"a": "busy", "b": "idle"}, [("a.y", "b.u"), ("b.y", "a.u")])))
     host = next(find(lab.dir, "s-1/host.toml"))
     sums = until(lambda: json.loads(lab.convoy("host", "usage", "--json", "--config", host).stdout)["usage"])
     cpu_s = {each["model"]: each["cpu_s"] for each in sums}
-    assert cpu_s["busy"] > cpu_s["idle"]
+    assert cpu_s["busy"] > 3 * cpu_s["idle"] > 0

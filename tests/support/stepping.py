@@ -136,6 +136,9 @@ class Worker:
     def is_held_up(self):
         return False
 
+    def cpu_shares(self):
+        return []
+
     def may_have_lacked_memory(self):
         return False
 

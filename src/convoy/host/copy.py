@@ -225,7 +225,8 @@ class HostedCopy:
     def usage(self) -> dict[str, object]:
         """Whose copy it is, and the CPU that it has used so far."""
         cpu_s = self._initialising_s + self._step_cpu_s + self._scout_cpu_s + self._unreported_cpu_s
-        return self._identity() | {"cpu_s": round(cpu_s, 6), "scout_cpu_s": round(self._scout_cpu_s, 6)}
+        usage = self._identity() | {"cpu_s": round(cpu_s, 6), "scout_cpu_s": round(self._scout_cpu_s, 6)}
+        return usage | {"cpu_shares": shares} if (shares := self._worker.cpu_shares()) else usage
 
     @property
     def stuck(self) -> Stuck | None:

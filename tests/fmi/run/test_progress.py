@@ -6,6 +6,10 @@ import subprocess
 import sys
 import time
 
+from support import snippets
+from support.fmi import started, take, unit
+
+from convoy.fmi.probe.describe import unpack
 from convoy.fmi.run import progress
 
 SPINS = """
@@ -55,4 +59,17 @@ os.posix_spawnp("true", ["true"], os.environ, file_actions=[(os.POSIX_SPAWN_OPEN
             time.sleep(0.01)
         pipe.write_bytes(b"")
     assert not progress.is_held_up(fd)
+    os.close(fd)
+
+
+def test_a_units_cpu_is_found_though_it_works_late_and_in_only_some_steps(bench, tmp_path):  # bug 3610
+    step = """static int steps; steps++;
+        if (gain == 2 ? steps > 300 && steps % 8 == 0 : steps < 100)
+            for (clock_t until = clock() + 500; clock() < until;) {}"""
+    model = unpack(snippets.build(tmp_path / "m.fmu", "#include <time.h>", step=step), tmp_path / "m")
+    fd = progress.create()
+    group = started(bench.group(unit(model, "early"), unit(model, "late", gain=2.0), progress_fd=fd))
+    take(group, [0] * 16_000)
+    early, late = progress.cpu_shares(fd, 2)
+    assert 0 < early < late
     os.close(fd)

@@ -119,6 +119,8 @@ typedef struct {
     uint64_t outer_float_modes;
     int error_number; /* its errno */
     int64_t clock_lead_ns; /* over simulated time, from its readings and sleeps; see runner/clock.c */
+    uint64_t calls;        /* these two are for unit_timing.h */
+    int timing_weight;
     char *random_state; /* the one in `own`, unless the model has given another to initstate */
     char *outer_random_state;
     Warnings warnings;

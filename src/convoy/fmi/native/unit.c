@@ -18,6 +18,7 @@
 #include "own_names.h"
 #include "loop.h"
 #include "modes.h"
+#include "unit_timing.h"
 
 enum { FMI2_PENDING = 5, FMI2_DO_STEP_STATUS = 0, LONGEST_POLL_NS = 1000000 };
 enum { FMI2_CO_SIMULATION = 1, FMI2_LAST_SUCCESSFUL_TIME = 2, FMI2_TERMINATED = 3, MOST_ROUNDS = 100000 };
@@ -60,11 +61,13 @@ void unit_enter(Loop *loop, Unit *unit) {
     unit->outer_random_state = setstate(unit->random_state);
     unit->outer_float_modes = float_modes();
     if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->own.float_modes);
+    timing_begin(loop, unit);
     errno = unit->error_number;
 }
 
 void unit_leave(Loop *loop, Unit *unit) {
     unit->error_number = errno;
+    timing_end(loop, unit);
     unit->own.float_modes = float_modes();
     if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->outer_float_modes);
     unit->random_state = setstate(unit->outer_random_state);

@@ -14,6 +14,8 @@ from convoy.fmi.runner.process import memory_file
 _LAYOUT = struct.Struct("<qqq")
 _DISK_FULL_AT = _LAYOUT.size + 8  # after the signature
 _WORKER_AT = _DISK_FULL_AT + 8
+_UNITS_CPU_AT = _WORKER_AT + 40  # see SharedPage in native/unit_timing.h
+_TIMED_UNITS = 500
 
 
 class Progress(NamedTuple):
@@ -27,12 +29,20 @@ class Progress(NamedTuple):
 def create(file: Path | None = None) -> int:
     """A file descriptor to pass to a Group: of memory, or of a new file. The caller closes it."""
     fd = os.open(file, os.O_RDWR | os.O_CREAT | os.O_EXCL) if file else memory_file(b"convoy-progress")
-    os.write(fd, _LAYOUT.pack(-1, 0, 0))
+    os.write(fd, _LAYOUT.pack(-1, 0, 0).ljust(_UNITS_CPU_AT + 8 * _TIMED_UNITS, b"\0"))
     return fd
 
 
 def read(fd: int) -> Progress:
     return Progress(*_LAYOUT.unpack(os.pread(fd, _LAYOUT.size, 0)))
+
+
+def cpu_shares(fd: int, units: int) -> list[float]:
+    """Each unit's part of the CPU that they have used together. Empty if that is not known."""
+    if units > _TIMED_UNITS:
+        return []
+    spent_ns = struct.unpack(f"<{units}q", os.pread(fd, 8 * units, _UNITS_CPU_AT))
+    return [round(each / total_ns, 6) for each in spent_ns] if (total_ns := sum(spent_ns)) else []
 
 
 def leave_call(fd: int) -> None:

@@ -38,6 +38,9 @@ class Worker(Protocol):
 
     def progress(self) -> Progress: ...
 
+    def cpu_shares(self) -> list[float]:
+        """Each unit's part of its CPU. Empty if it has only one, or nothing is known."""
+
     def runnable_cpu_s(self) -> float | None:
         """The CPU time that it has had, if it has a core or waits for one."""
 

@@ -1,6 +1,5 @@
 """`convoy host usage`: adds up the audit log."""
 
-from collections import Counter
 from collections.abc import Iterable
 
 from msgspec import Struct
@@ -20,14 +19,15 @@ class Usage(Struct):
 
 
 def add_up(entries: Iterable[Entry]) -> list[Usage]:
-    """CPU is measured for a whole group, so its units get equal shares."""
+    """A group's CPU is divided by its entry's `cpu_shares`, or else equally."""
     sums: dict[tuple[str, str, str], Usage] = {}
     for entry in entries:
         models = entry.get("models", ()) if entry.get("event") in ("ended", "running") else ()
-        for model, count in Counter(models).items():
+        for index, model in enumerate(models):
+            share = entry["cpu_shares"][index] if "cpu_shares" in entry else 1 / len(models)
             key = entry["time"][:7], entry["customer"], model
             usage = sums.setdefault(key, Usage(*key))
-            usage.instances += count
-            usage.cpu_s += entry.get("cpu_s", 0.0) * count / len(models)
-            usage.scout_cpu_s += entry.get("scout_cpu_s", 0.0) * count / len(models)
+            usage.instances += 1
+            usage.cpu_s += entry.get("cpu_s", 0.0) * share
+            usage.scout_cpu_s += entry.get("scout_cpu_s", 0.0) * share
     return [sums[key] for key in sorted(sums)]

@@ -51,6 +51,8 @@ class Process(asyncio.Protocol):
         self._has_folder = False  # known once it has spoken or ended
         self._has_ended = False
         self._shared_paths: list[str] = []
+        self._units = 0
+        self._cpu_shares: list[float] = []
         self._memory_kills = trouble.memory_kills()
         self._gone: Callable[[], None] = lambda: None
         self.order = Order(number, str(folder), is_contained=events.has_images)
@@ -75,6 +77,7 @@ class Process(asyncio.Protocol):
 
     def send(self, message: ToWorker) -> None:
         if type(message) is Create:
+            self._units = len(message.models)
             self._shared_paths = [path for model in message.models for path in model.access.shared_paths]
         if self._transport is None:
             self._early.append(frame(message))
@@ -95,6 +98,11 @@ class Process(asyncio.Protocol):
 
     def progress(self) -> progress.Progress:
         return progress.Progress(-1, 0, 0) if self.progress_fd is None else progress.read(self.progress_fd)
+
+    def cpu_shares(self) -> list[float]:
+        if self.progress_fd is not None and self._units > 1:
+            self._cpu_shares = progress.cpu_shares(self.progress_fd, self._units)
+        return self._cpu_shares
 
     def runnable_cpu_s(self) -> float | None:
         return None if self.progress_fd is None else progress.runnable_cpu_s(self.progress_fd)
