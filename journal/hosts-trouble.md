@@ -1,5 +1,7 @@
 # A host's trouble is no answer
 
+**Partly stale from 0.7.0:** open models no longer have the rules for `EINTR` and short transfers, and disks are judged more plainly. See [open-models.md](open-models.md).
+
 Most C code checks no `fclose`. If the kernel tells such a model that the disk is full, it goes on, and its rows are wrong (bug 2011).
 Computing twice does not help, as both computations can share the disk. So the copy must end before the model hears of it.
 

@@ -1,4 +1,6 @@
-# 2141: A host's trouble can reach a model's programs, a Windows model, or a call that passes libc by (open in part)
+# 2141: A host's trouble can reach a model's programs, a Windows model, or a call that passes libc by (fixed)
+
+**Closed in 0.7.0** by [two copies, and few watchers](../open-models.md). The rest describes 0.6.0.
 
 **How it shows.** An open model writes a file by its own `syscall` instruction, while the disk is full for a moment. It goes on with a wrong value. Found while fixing 2011.
 

@@ -1,5 +1,7 @@
 # 2452: A model's own errors count as its host's trouble (fixed, but for a wait that must stay)
 
+**From 0.7.0,** an error under a limit that the model has set itself is an answer (4024). A leak still stalls.
+
 **How it shows.** A model that leaks a descriptor a step, and copes without, is replayed without end. 7361b0ec finished its run. Models that asked `shmget` for huge pages, or gave a program `ulimit -f`, were not offered. Found by a tester of the fixes of 2011 and 2042.
 
 **Cause.** [The watch](../hosts-trouble.md) judges by the error's number.

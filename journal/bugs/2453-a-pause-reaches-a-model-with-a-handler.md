@@ -1,5 +1,7 @@
 # 2453: A pause reaches an open model that has any signal handler (fixed)
 
+**This mechanism was deleted in 0.7.0.** See [two copies, and few watchers](../open-models.md).
+
 **How it shows.** A model with an unused handler for SIGTERM got `EINTR` from `recv` when its host was paused. 456 wrong rows were served before its run failed as not repeating itself. Found by a tester of the fixes of 2011 and 2042.
 
 **Cause.** `handles_signals` in `trouble.c` passes `EINTR` on if a handler exists, as the model may be waiting for it.

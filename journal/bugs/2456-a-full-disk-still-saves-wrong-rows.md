@@ -1,4 +1,6 @@
-# 2456: A full disk still saves wrong rows (open in part)
+# 2456: A full disk still saves wrong rows (fixed)
+
+**Closed in 0.7.0** by [two copies, and few watchers](../open-models.md). The rest describes 0.6.0.
 
 **How it shows.** With a disk that was full for moments, wrong rows were served if a model wrote a file with `O_APPEND | O_NOATIME`, or if its program wrote through a shared mapping. Found by a tester of the fixes of 2011 and 2042.
 

@@ -1,5 +1,7 @@
 # 2808: A model's handler for SIGCONT did not interrupt its wait (fixed)
 
+**This mechanism was deleted in 0.7.0.** See [two copies, and few watchers](../open-models.md).
+
 **How it showed.** A model whose child woke it from `read` by SIGCONT went on waiting, and finished with wrong rows. Found by a tester of the fixes of 2141, 2452 to 2456 and 2640. It was never released.
 
 **Cause.** The fix of [2453](2453-a-pause-reaches-a-model-with-a-handler.md) took every SIGCONT for the end of a pause.

@@ -1,5 +1,7 @@
 # 2809: A pause cuts an open model's transfer short (fixed)
 
+**This mechanism was deleted in 0.7.0.** See [two copies, and few watchers](../open-models.md).
+
 **How it showed.** A host was paused between the two halves of an answer that a model awaited with `MSG_WAITALL`. The model got half. Wrong rows were served, and the run then failed as not repeating itself. 7361b0ec does the same. Found by a tester of the fixes of 2141, 2452 to 2456 and 2640.
 
 **Cause.** A call that has moved some bytes gives their count when it is stopped. [The watch](../hosts-trouble.md) went on only after `EINTR`. Writes to pipes and sockets were cut likewise.

@@ -1,4 +1,6 @@
-# 3361: Pauses stalled sound models that lost no byte (fixed in part)
+# 3361: Pauses stalled sound models that lost no byte (fixed)
+
+**Closed in 0.7.0:** no copy is ended for a cut transfer. See [two copies, and few watchers](../open-models.md). The rest describes 0.6.0.
 
 **How it showed.** On a host throttled by pauses, two models stalled that 7361b0ec finishes. One moved the rest to its buffer's start before it went on. One wrote 1 MiB to `head`.
 One suspension, long after that write, failed `convoy reference`. Found by a tester of the fixes of 2141, 2424 and 2809.

@@ -1,4 +1,6 @@
-# 3362: A full shared disk stalled open models that never used it (fixed for those with no child)
+# 3362: A full shared disk stalled open models that never used it (by design)
+
+**A rule from 0.7.0:** every open model waits while a disk that it may write is full. See [two copies, and few watchers](../open-models.md). The rest describes 0.6.0.
 
 **How it showed.** Another program kept trying to append to its log on a full disk in `shared_paths`. A model that only imports `system` stalled. Found by a tester of the fixes of 2141, 2424 and 2809.
 

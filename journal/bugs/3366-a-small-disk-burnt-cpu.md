@@ -1,5 +1,7 @@
 # 3366: A small shared disk made every open instance poll (fixed for those with no child)
 
+**This mechanism was deleted in 0.7.0.** See [two copies, and few watchers](../open-models.md).
+
 **How it showed.** With an empty tmpfs of 5 MiB in `shared_paths`, 32 sleeping instances used 0.44 to 0.72 cores. Found by a tester of the fixes of 2141, 2424 and 2809.
 
 **Cause.** The wait between looks followed only the free bytes.

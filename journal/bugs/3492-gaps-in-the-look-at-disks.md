@@ -1,5 +1,7 @@
 # 3492: The look at disks missed snapshots, and shared paths after the 15th (fixed)
 
+**This mechanism was deleted in 0.7.0.** See [two copies, and few watchers](../open-models.md).
+
 **How it showed.** By reading, in a review of [2141](2141-calls-without-libc-are-not-watched.md).
 
 **Cause.** A worker did not check the disks before it reported a snapshot. The table of disks had 16 places.

@@ -1,4 +1,6 @@
-# 3610: `convoy host usage` divides a group's CPU equally (open)
+# 3610: `convoy host usage` divides a group's CPU equally (fixed)
+
+**Fixed in 0.7.0** by [timing a sample of each unit's calls](../open-models.md#each-units-cpu-3610). The rest describes 0.6.0.
 
 **Who found it.** A tester (a model) [of that command](../checking-reach.md). A review of 7361b0ec listed it as a part of K15.
 

@@ -1,5 +1,7 @@
 # 741: instances can notice each other by a lock on a host's file, or by process names
 
+**From 0.7.0** a host refuses a build whose probe does either, until it has `host_seats`; see [why](../open-models.md#locks-and-the-list-of-processes-741). The rest of it is bug 4026.
+
 **Fixed for a model's own calls, and open for its programs.** Found by reading, when instances got [namespaces](../own-namespaces.md). 0.5.0 had it too.
 
 **Cause.** `flock` needs only to read a file, and all instances read the same host. They also share its list of processes, so `pgrep` finds another's solver, and before Linux 6.12 `pkill` ends it.

@@ -1,5 +1,7 @@
 # 821: a model could miss a server unnoticed
 
+**Closed in 0.7.0** for what a probe calls; see [servers](../open-models.md#servers-821). The rest of it is bug 4025. This file describes 0.6.0.
+
 **Fixed in part.** [Namespaces](../own-namespaces.md) brought it in. Shown on a fleet, where both models finished with 0 in place of 2.
 
 **How it showed.** A model called a server that was not listed, and went on with other results. Nothing was said if that was at a Unix socket, by UDP once another datagram had arrived,

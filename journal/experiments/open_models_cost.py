@@ -36,7 +36,7 @@ with tempfile.TemporaryDirectory() as folder:
     for program in sys.argv[1:]:
         seen = 0
         for _ in range(20):
-            seen += "No space" in reference(lab, program, "--shared-path", disk)[0].stderr
+            seen += "machine failed" in reference(lab, program, "--shared-path", disk)[0].stderr
             (disk / "x").unlink(missing_ok=True)
         print(program, f"saw the full disk {seen} times in 20")
     subprocess.run(["umount", disk], check=True)
