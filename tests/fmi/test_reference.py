@@ -77,7 +77,7 @@ def test_a_table_is_read_like_a_unit(bench, tmp_path):
         step = 0.01
         stop = 0.06
         units.a.model = "acme/plain"
-        tables.given = { file = "steps.csv", interpolation = "hold" }
+        tables.given = { file = "steps.csv", interpolation = "hold", round_times = 0 }
         connections = [{ from = "given.u", to = "a.u" }]
     """)
     plan = resolver.resolve(file.load(tmp_path / "s.toml")[0], [interface(model, "acme")])
