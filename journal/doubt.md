@@ -1,5 +1,7 @@
 # Who may vouch for brokers that have restarted
 
+*Overrides, write-offs, generations and twins are gone since 0.7.0: see [never continued](never-continued.md).*
+
 ## The problem
 
 Brokers that were restored together, or written off together, are a consistent cluster. After a power cut they look just the same. Somebody outside must tell the

@@ -1,5 +1,7 @@
 # Two ways in which an operator was left stuck
 
+*Overrides, write-offs, generations and twins are gone since 0.7.0: see [never continued](never-continued.md).*
+
 ## Deleting needs a write
 
 A broker whose write failed passed for dead. With a majority in that state the directory could not save a deletion, the

@@ -1,5 +1,7 @@
 # Generations of stores
 
+*Overrides, write-offs, generations and twins are gone since 0.7.0: see [never continued](never-continued.md).*
+
 ## The problem
 
 A restore undoes part of a cluster's history, but disks and backups from that part still exist. Each kind of thing that such a store can say had become a bug with a rule of its own:

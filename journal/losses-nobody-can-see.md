@@ -1,5 +1,7 @@
 # Losses that no broker can see
 
+*Overrides, write-offs, generations and twins are gone since 0.7.0: see [never continued](never-continued.md).*
+
 A review of 7361b0ec listed three caveats as losses (K11, K12, K43), to be fixed or shown to have no fix. A broker acts on its disks and on the messages that reach it.
 So where two histories give it the same of both, and one of them obliges it to serve, no code can make it halt in the other. Each argument below names the two histories.
 

@@ -1,5 +1,7 @@
 # When more is lost than the log can bear
 
+*Overrides, write-offs, generations and twins are gone since 0.7.0: see [never continued](never-continued.md).*
+
 ## The problem
 
 The log is safe while at most a minority lacks data. Beyond that it went on without a word. With two emptied disks and a lagging

@@ -1,5 +1,7 @@
 # Trial restores: a cluster that serves believes no copy of itself
 
+*Overrides, write-offs, generations and twins are gone since 0.7.0: see [never continued](never-continued.md).*
+
 The manual invites operators to try their backups in other folders. The archive was guarded against such a copy, and the cluster was not. A copy has the real brokers' names and keys, so
 its links ([2580](bugs/2580-a-trial-restore-takes-over-the-real-cluster.md)), receipts and write-off notices ([2581](bugs/2581-a-trials-receipts-halt-the-real-cluster.md)) were all genuine.
 

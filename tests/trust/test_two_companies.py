@@ -114,7 +114,7 @@ def in_doubt(cluster, sides):
 
 def halted(cluster, sides):
     for machine in cluster.machines.values():
-        machine.logs.was_saved(sides[1].run, (1, 10_000), 0)
+        machine.logs.was_saved(sides[1].run, (1, 10_000))
     cluster.run(10)
     cluster.hosts[sides[0].host].send("b1", Leave())
     return rq.GetBatches()

@@ -290,7 +290,7 @@ class Revoked(Entry, frozen=True):
 
 
 class RevokedAgain(Entry, frozen=True):
-    """A revocation that a broker had kept, and that a restore or an override took out of the directory."""
+    """A revocation that a broker had kept, and that a restore took out of the directory."""
 
     revocation: Revocation
     keeps_closings: bool = False  # as in `Revoked`

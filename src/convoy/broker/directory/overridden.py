@@ -20,10 +20,12 @@ def hold_all(closings: Closings) -> None:
 
 def release(closings: Closings, statement: Statement) -> None:
     """Ends the hold on what the host reopens, and on the builds of those models that it keeps."""
-    named = {*statement.reopened, *statement.released}
-    models = {model_of(subject) or subject for subject in named}
-    for subject in (*named, *models, *(label for label in statement.builds if model_of(label) in models)):
-        closings.lift(subject, [_HOLD])
+    for subject, known in (statement.reopened | statement.released).items():
+        model = model_of(subject) or subject
+        for each in subject, model, *(label for label in statement.builds if model_of(label) == model):
+            made = closings.by_subject.get(each, {}).get(_HOLD)
+            if made and made.position <= known:  # or the host had not heard of the override
+                closings.lift(each, [_HOLD])
 
 
 def settle(directory: BatchRecords, entry: LossesSettled) -> None:
