@@ -331,10 +331,10 @@ class Cluster:
             self.run(0.5)
         return self.status(runs)
 
-    def rows(self, run, at=None, limit_bytes=1 << 20):
+    def rows(self, run, at=None, limit_bytes=1 << 20, who=CUSTOMER):
         """The saved rows, as `toys.lockstep` gives them."""
-        plan, cells, step = self.demand(rq.GetJob(run), at).job.plan, b"", 0
-        while (page := self.demand(rq.GetRows(run, step, limit_bytes), at)).blocks:
+        plan, cells, step = self.demand(rq.GetJob(run), at, who).job.plan, b"", 0
+        while (page := self.demand(rq.GetRows(run, step, limit_bytes), at, who)).blocks:
             cells, step = cells + b"".join(blocks.unpack(data).rows for data in page.blocks), page.next_step
         rows = struct.iter_unpack(f"<{plan.row_cells}q", cells)
         return [{column.name: row[column.cell] for column in plan.columns} for row in rows]

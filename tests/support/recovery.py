@@ -27,6 +27,8 @@ def with_table(steps, **parameters):
 class Backup:
     """One broker's disk as it was, which is a source of a recovery."""
 
+    is_damaged = False
+
     def __init__(self, cluster, broker):
         self.name, self.cluster = f"{broker} of {cluster.id} at {cluster.now_s:.1f} s", cluster.id
         self.image = cluster[broker].disk.platter.copy()

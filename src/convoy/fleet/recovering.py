@@ -85,7 +85,6 @@ def recover(order: Order, on_progress: Callable[[int, int], None] = lambda done,
             stores = [OldStore(path, order.out / _SCRATCH_FOLDER, held) for path in paths]
             found = sources.gather(stores, _open_archives(order.archives), order.clusters, order.mix)
             report = _write(order.out, plan, found, on_progress)
-            report.notes += (f"{each.name} is damaged ({each.damage})." for each in stores if each.damage)
             plan.finish()
             (order.out / _MARK_FILE).unlink()
         (order.out / _SCRATCH_FOLDER).rmdir()

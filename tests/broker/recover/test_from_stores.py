@@ -204,6 +204,18 @@ def test_results_outlive_the_directory(old):
     assert new.rows(runs[1]) == toys.lockstep(ring(4)) and states(new, RIVAL) == {rivals: "finished"}
 
 
+@pytest.mark.parametrize("lacks_last_run", [False, True])
+def test_without_a_directory_a_table_is_taken_only_if_its_number_is_sure(old, lacks_last_run):
+    old.finish(runs := old.submit([with_table(3)] * 3))
+    old.run(1)
+    [backup] = backups(old, ["b1"])
+    for log in DIRECTORY, *runs[-1:] * lacks_last_run:
+        del backup.image.heads[log]
+    new = Recovered(old, [backup])
+    assert (recovery.NO_TABLE in new.report.lost) == lacks_last_run
+    assert (new.ask(rq.GetTable(runs[0], 0)) == old.demand(rq.GetTable(runs[0], 0))) != lacks_last_run
+
+
 def test_a_batch_that_was_never_accepted_is_left_out(old):
     [backup] = backups(old, ["b1"])
     cut(old, old.hosts)

@@ -28,7 +28,7 @@ from convoy.wire.messages.peers import Propose
 
 log = logging.getLogger(__name__)
 
-_ENTRY_KIND = 32  # apart from the log's own kinds, and from those of runs
+ENTRY_KIND = 32  # apart from the log's own kinds, and from those of runs
 _READ_BYTES = 1 << 20
 _TRY_S = 2.0
 _RETRY_S = 0.05
@@ -161,8 +161,8 @@ class DirectoryLog:
         if question.entry is None:
             # Not the version applied here, which stops short of a damaged entry.
             proven = await confirmed(self._logs, [DIRECTORY])
-            return self._logs.last_index(DIRECTORY, _ENTRY_KIND) if proven else None
-        index = self._logs.append(DIRECTORY, _ENTRY_KIND, 0, question.entry)
+            return self._logs.last_index(DIRECTORY, ENTRY_KIND) if proven else None
+        index = self._logs.append(DIRECTORY, ENTRY_KIND, 0, question.entry)
         await self._changed.until(lambda: self.epoch != epoch or self._directory.version >= index, _TRY_S)
         # Under another epoch, the entry at that index may be another master's.
         return index if self.epoch == epoch and 0 < index <= self._directory.version else None

@@ -7,7 +7,7 @@ from msgspec import msgpack
 
 from convoy.broker.base.replica_placement import Placer
 from convoy.broker.cluster import founding
-from convoy.broker.directory.directory_log import _ENTRY_KIND as ENTRY_KIND
+from convoy.broker.directory.directory_log import ENTRY_KIND
 from convoy.broker.directory.entries import Effect, Location, topology_of
 from convoy.broker.runs.log_copy import Content
 from convoy.log.model import DIRECTORY, Batch, Head, Members, OwnKind, Put, Record

@@ -47,7 +47,7 @@ class History:
     founding: int  # the epoch of its first record, which is random
     overrides: int
     batches: dict[str, Known] = field(default_factory=dict)
-    damaged_records: int = 0
+    has_gaps: bool = False  # records that are intact in no store
 
 
 def read(stores: Sequence[Store]) -> list[History]:
@@ -69,7 +69,7 @@ def _replay(replicas: Replicas, branch: Replica) -> History:
 
     for index in range(1, head.length + 1):
         if (record := replicas.record(branch, index)) is None:
-            history.damaged_records += 1
+            history.has_gaps = True
         elif record.kind >= FIRST_USER_KIND:
             directory.epoch = record.epoch
             match directory.apply(index, _decode(record.data)):

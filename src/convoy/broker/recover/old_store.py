@@ -4,8 +4,7 @@ import fcntl
 import os
 import sqlite3
 import tempfile
-from collections.abc import Iterator
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from pathlib import Path
 from shutil import copyfile
 from typing import Any
@@ -42,7 +41,7 @@ class OldStore:
     def __init__(self, path: Path, scratch: Path, held: ExitStack) -> None:
         """It stays open until `held` is closed, and no broker can start on it meanwhile."""
         self.name = str(path)
-        self.damage = ""  # what SQLite last complained of
+        self.is_damaged = False  # as far as it has been read
         folder = os.open(path.parent, os.O_RDONLY)
         held.callback(os.close, folder)
         try:
@@ -59,14 +58,17 @@ class OldStore:
             copyfile(wal, f"{copy}-wal")
             address = copyfile(path, copy).absolute().as_uri()
         self._database = held.enter_context(closing(sqlite3.connect(address, uri=True)))
-        for (version,) in self._rows("PRAGMA user_version"):
+        self._query("PRAGMA writable_schema = ON")  # or SQLite reads nothing of a file that is cut short
+        for (version,) in self._query("PRAGMA user_version"):
             if version > sqlite_store.FORMAT_VERSION:
                 raise Refused(f"{path}: has format {version}, which needs a newer Convoy")
         self.cluster = sqlite_store.read_cluster(self._query)
 
     def logs(self) -> list[str]:
-        names = self._rows("SELECT CAST(name AS BLOB) FROM heads")
-        return [name.decode(errors="replace") for (name,) in names if name]
+        rows = self._query("SELECT CAST(name AS BLOB) FROM heads")
+        names = [(name or b"").decode(errors="replace") for (name,) in rows]
+        self.is_damaged |= not all(map(self.head, names))
+        return names
 
     def head(self, log: str) -> bytes | None:
         return sqlite_store.read_head(self._query, log)
@@ -75,11 +77,10 @@ class OldStore:
         return sqlite_store.read_record(self._query, log, index)
 
     def _query(self, sql: str, *parameters: object) -> list[Any]:
-        return list(self._rows(sql, *parameters))
-
-    def _rows(self, sql: str, *parameters: object) -> Iterator[Any]:
-        with suppress(UnicodeDecodeError):  # SQLite's complaint quoted a damaged schema
-            try:
-                yield from self._database.execute(sql, parameters)
-            except sqlite3.DatabaseError as error:
-                self.damage = str(error)
+        """The rows before any damage."""
+        rows: list[Any] = []
+        try:
+            rows.extend(self._database.execute(sql, parameters))
+        except (sqlite3.DatabaseError, UnicodeDecodeError):  # the latter if SQLite quotes a damaged schema
+            self.is_damaged = True
+        return rows

@@ -22,10 +22,11 @@ from convoy.broker.recover.replicas import Replicas
 from convoy.broker.recover.sources import Sources
 from convoy.broker.runs.log_copy import Content, LogCopy
 from convoy.broker.runs.status import outline_of
-from convoy.broker.submit.resolving import _facts
+from convoy.broker.submit.resolving import facts_of
 from convoy.errors import Refused
 from convoy.master.placement import needs
 from convoy.wire.formats.records import Job, Kind
+from convoy.wire.formats.shared_tables import Numbers
 from convoy.wire.messages.requests import Act
 
 Version = LogCopy | ArchivedRun
@@ -33,7 +34,8 @@ Version = LogCopy | ArchivedRun
 NO_COPY = "no source has a copy"
 NO_ARCHIVE = "archived, and no archive that was given has it"
 DAMAGED = "in an archive's file that is damaged or missing"
-NO_TABLE = "a table that runs share, so those that have not ended will fail"
+NO_TABLE = "a shared table, without which its runs can neither go on nor be exported"
+HIDDEN = "parts of a damaged store, which may have been batches or deletions"
 _LOST_ERROR = "the run was lost with the old cluster's brokers; submit it again"
 _UNKNOWN_SLOT = Slot("", 0, 0, (), Raw(msgpack.encode({})))
 
@@ -47,7 +49,7 @@ class Report(Struct):
     deleted_batches: int = 0
     deleted_runs: int = 0  # of other batches
     cut_short: list[str] = []  # runs that damage has cost rows, which they compute again
-    lost: dict[str, list[str]] = {}  # by reason: runs, tables or whole batches
+    lost: dict[str, list[str]] = {}  # by reason: runs, tables, whole batches or stores
     customers: list[str] = []
     suppliers: list[str] = []  # that the unfinished runs wait for
 
@@ -90,6 +92,9 @@ class Recovery:
             elif name in sources.unreadable:
                 self._lose(DAMAGED, name)
         self._stores.finish(entries)
+        for store in sources.stores:
+            if store.is_damaged or store in sources.doubtful:
+                self._lose(HIDDEN, store.name)
         report.runs = dict(self._states)
         report.customers, report.suppliers = sorted(customers), sorted(self._suppliers)
         return report
@@ -102,7 +107,9 @@ class Recovery:
         key = batch.id if (batch.customer, batch.key) in self._keys else batch.key
         self._keys.add((batch.customer, key))
         packed, secret = batches.pack(details), secrets.token_bytes(16)
-        return structs.replace(batch, key=key, packed=packed, disk_use=None, secret=secret, is_recovered=True)
+        # A run that was taking over another's rows computes the rest, as its log may hold part of them.
+        batch = structs.replace(batch, disk_use=None, continues="", is_recovered=True)
+        return structs.replace(batch, key=key, packed=packed, secret=secret)
 
     def _deleted(self, name: str, known: Known) -> list[Effect]:
         """It stays on record, or a later recovery could take it from an older backup."""
@@ -195,10 +202,11 @@ class Recovery:
             self._stores.write(log, members[index], records)
 
         held = set[int]()
+        has_logs = archived or any(next(self._copies(batch.id, index), None) for index in indexes)
         for index in range(batch.runs, batch.runs + batch.tables + batch.parts):
             if data := self._shared(batch, index, archived):
                 held.add(index)
-            elif index < batch.runs + batch.tables and not (known.was_archived and not archived):
+            elif index < batch.runs + batch.tables and (has_logs or not known.was_archived):
                 self._lose(NO_TABLE, batches.run_id(batch.id, index))
             write(index, [*([(Kind.JOB, 0, data)] if data else []), (Kind.END, 0, b"")])
         for index in indexes:
@@ -222,10 +230,19 @@ class Recovery:
         return [*entries, Paused(batch.id, known.paused)] if known.paused else entries
 
     def _shared(self, batch: Batch, index: int, archived: list[ArchivedBatch]) -> bytes | None:
-        """A table, or a part with waiting runs' jobs. Only a batch's true record says which is which."""
-        copies = (copy.job for copy in self._copies(batch.id, index) if batch.digest)
+        """A table, or a part with waiting runs' jobs."""
+        copies = (copy.job for copy in self._copies(batch.id, index) if self._are_tables_in_place(batch))
         tables = (each.only("table", index + 1) for each in archived)
         return next(copies, None) or next(filter(None, tables), None)
+
+    def _are_tables_in_place(self, batch: Batch) -> bool:
+        """A record that was pieced together may lack the last runs, and tables are numbered after those."""
+        if not batch.digest:
+            try:
+                msgpack.decode(next(self._copies(batch.id, batch.runs)).job or b"", type=Numbers)
+            except (StopIteration, msgspec.DecodeError):
+                return False
+        return True
 
     def _choose(self, batch: Batch, index: int, versions: list[Version], known: Known) -> Version:
         best, run = max(versions, key=_worth), batches.run_id(batch.id, index)
@@ -241,6 +258,8 @@ class Recovery:
                     other.cancelled_by or "somebody", other.cancelled_at or other.ended_at or self._unix_s
                 )
                 known.cancellations.setdefault(index, act)
+        if known.was_archived and batch.id not in self._sources.archived:
+            self._lose(NO_ARCHIVE, run)  # its end, that is. It goes on from an older store's rows
         self._report.cut_short += [run] * best.is_cut_short
         self._count_unfinished(batch, index, known)
         return best
@@ -269,7 +288,7 @@ class Recovery:
                     job = msgpack.decode(data := copy.job or b"", type=Job)
                 except msgspec.DecodeError:  # it is a table or a part
                     continue
-                slots[index] = _facts(job.plan, len(data), job.shared).run.slot(())
+                slots[index] = facts_of(job.plan, len(data), job.shared).run.slot(())
                 tables = max([tables, *(number + 1 for number in job.shared.values())])
                 begun = job if copy.end or copy.last(Kind.ROWS) else begun
         if begun is None:

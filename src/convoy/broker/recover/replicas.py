@@ -17,6 +17,7 @@ class Store(Protocol):
 
     name: str
     cluster: str  # its id, or empty if a release up to 0.6.0 wrote it last
+    is_damaged: bool  # so that it may hide more than single records
 
     def logs(self) -> list[str]: ...
 

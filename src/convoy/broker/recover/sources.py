@@ -33,6 +33,7 @@ class Sources:
     logs: dict[str, set[int]]  # the indexes of those that some store names
     unreadable: set[str]  # batches that have files in an archive, but no intact index
     notes: list[str]
+    doubtful: list[Store]  # whose directory has records that are intact nowhere
 
 
 def gather(
@@ -43,7 +44,8 @@ def gather(
 ) -> Sources:
     """`clusters` names the folders to read in the archives. With `mix`, sources need not be related."""
     histories = old_directory.read(stores)
-    sources = Sources(stores, [], old_directory.merge(histories), {}, {}, set(), [*_notes(stores, histories)])
+    notes, doubtful = [*_notes(stores, histories)], [s for h in histories if h.has_gaps for s in h.stores]
+    sources = Sources(stores, [], old_directory.merge(histories), {}, {}, set(), notes, doubtful)
     signs = {store.name: {store.cluster} - {""} for store in stores}
     for store in stores:
         for batch, index in map(batches.split, store.logs()):
@@ -75,8 +77,6 @@ def _notes(stores: Sequence[Store], histories: Sequence[History]) -> Iterator[st
     for history in histories:
         names = listed(store.name for store in history.stores)
         yield f"The directory in {names} knows {len(history.batches):,} batches."
-        if history.damaged_records:
-            yield f"{history.damaged_records:,} of its records are damaged, and may have been deletions."
     for store in stores:
         if not any(store in history.stores for history in histories):
             yield f"{store.name} has no directory that can be read."

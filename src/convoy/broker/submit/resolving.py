@@ -180,7 +180,7 @@ class _Resolver:
             plan, first = cases.plan(bare, tuple(entry.shared.items()), partial(self._parcel.scenario, index))
             job = _encode(self._order, index, bare, plan, entry.shared)
             if not (facts := known.get(id(first))):  # it keeps that plan alive, and so its id unique
-                known.put(id(first), facts := _facts(first, len(job), entry.shared), len(job))
+                known.put(id(first), facts := facts_of(first, len(job), entry.shared), len(job))
             self.said.update(facts.notes)
             yield _Run(plan.name, bare.origin, job, facts)
 
@@ -322,7 +322,7 @@ def _encode(order: Order, index: int, scenario: Scenario, plan: Plan, shared: di
     return data
 
 
-def _facts(plan: Plan, job_bytes: int, shared: dict[str, int]) -> _Facts:
+def facts_of(plan: Plan, job_bytes: int, shared: dict[str, int]) -> _Facts:
     models = {unit.name: f"{supplier}/{unit.model}" for supplier, unit in plan.unit_specs()}
     result_bytes = (plan.steps + 1) * plan.row_cells * CELL_BYTES
     units = msgspec.msgpack.encode(models)

@@ -45,7 +45,7 @@ def recover(
 ) -> None:
     """Found a new cluster from an old one's stores, backups and archives. It changes none of them.
 
-    It exits with 1 if some runs were not recovered. The new cluster is complete without those.
+    It exits with 1 if something was not recovered. The new cluster can be used all the same.
     """
     from convoy.fleet import recovering
 
