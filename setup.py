@@ -21,7 +21,6 @@ NOT_IN_RUNNER = {
     "full_disks.c",
 }
 NOT_UNDER_WINE = {
-    "blank_heap.c",
     "brought.c",
     "libc_names.c",
     "loader.c",

@@ -1,5 +1,7 @@
 # Computing pure groups once
 
+A clock no longer makes a group impure: see [the run's clock](the-runs-clock.md).
+
 ## The problem
 
 [Computing twice](computing-twice.md) doubles the CPU of every step. It is there for models that draw on something beside their inputs. In a [runner](runner.md) we can see whether a model has.

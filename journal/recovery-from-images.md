@@ -1,5 +1,7 @@
 # Recovery from images
 
+What this says of clocks and `rdtsc` is outdated: see [the run's clock](the-runs-clock.md).
+
 [The runner](runner.md) made images exact, and let a run save on from one with no audit. This page is about keeping that safe, and making it quick.
 
 ## What a restored instance can learn

@@ -1,5 +1,7 @@
 # 1931: A model that reads an unset variable sees its neighbour's, and the reference does not notice
 
+Fixed since: [each unit has its own stack and heap](../own-memory.md). The stack's parts and the blanking below are gone.
+
 **How it shows.** A contained model adds an unset variable on its stack to its output, only after the probe's steps. Another unit of its group leaves 7.5 there, and a third, of another supplier, leaves zeros.
 The run finishes with 7.5 added. `convoy reference` adds 0 in both its computations, and accepts that. Release 0.5.0 also gives two results. Found by a tester (a model) of the fix of [1644](1644-addresses-repeat-in-runners.md).
 

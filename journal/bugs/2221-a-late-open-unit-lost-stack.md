@@ -1,5 +1,7 @@
 # 2221: A late unit of an open group had up to 1 MiB less stack (fixed)
 
+The mechanism below is gone: [each unit has its own stack and heap](../own-memory.md).
+
 **How it showed.** Of 16 open units that each need 7.5 MB of an 8 MiB stack, the fifteenth crashed. 7361b0ec finished that run. Found by a tester of the hosts.
 
 **Cause.** For [1931](1931-units-share-a-stack.md), each unit skips 64 KiB for each earlier one. Only runners' stacks were made that much larger.

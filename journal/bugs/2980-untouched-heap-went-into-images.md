@@ -1,5 +1,7 @@
 # 2980: Heap that a model never touched went into its images
 
+The mechanism below is gone: [each unit has its own stack and heap](../own-memory.md).
+
 **Who found it.** A tester (a model) of the fixes to native code. It was in no release.
 
 **How it showed.** A model reserved 60 blocks of 16 MB, and used a byte of each. Its image had 960 MiB, and so had its process after a restore.

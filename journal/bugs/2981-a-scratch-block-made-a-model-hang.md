@@ -1,5 +1,7 @@
 # 2981: A large scratch block made a sound model hang
 
+The mechanism below is gone: [each unit has its own stack and heap](../own-memory.md).
+
 **Who found it.** A tester (a model) of the fixes to native code. It was in no release.
 
 **How it showed.** A model took a block of 16 MB many times a step, and used one word. Ten steps took 1 s in 7361b0ec, and the first had not ended after 241 s.

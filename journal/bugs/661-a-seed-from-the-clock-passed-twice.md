@@ -1,5 +1,7 @@
 # 661. A seed from the clock passed the second computation
 
+Fixed since for contained models, which have [their run's clock](../the-runs-clock.md). What follows holds only for open ones.
+
 **How it showed.** A sensor calls `srand(seed ? seed : time(0))`. Its default seed is 1, so its probe passed. With `seed = 0`, three runs of one scenario finished with three results.
 Found by a tester (a model) of the core.
 

@@ -13,6 +13,7 @@ first lines say. The journal's pages cite some by that old place, as `bench/NAME
 | [dashboard](../dashboard.md) | [dashboard.py](dashboard.py) |
 | [driver](../driver.md) | [driver_figures.py](driver_figures.py) |
 | [exported-vehicles](../exported-vehicles.md) | [exported_costs.py](exported_costs.py) |
+| [the-runs-clock](../the-runs-clock.md), [own-memory](../own-memory.md) | [own_surroundings.py](own_surroundings.py) |
 | [figures/commands](../figures/commands.md) | [scenarios.py](scenarios.py) |
 | [figures/forecasts](../figures/forecasts.md) | [follow_advice.py](follow_advice.py), [forecast.py](forecast.py) |
 | [figures/one-machine](../figures/one-machine.md) | [recovery_fleets.py](recovery_fleets.py) |

@@ -48,7 +48,7 @@ MARKED_STEP = f"""
     printf("stdout%s\\n", kept + strlen("binary"));
     fflush(stdout);
     if (m->state.step + 1 == INTEGER(at_step)) return complain(m, ERROR, "{MARKERS["log"]}", 0);
-    for (clock_t began = clock(); clock() - began < CLOCKS_PER_SEC / 2000;) continue;
+    for (volatile int i = 0; i < 1000000; i++) continue;  /* so that snapshots fall due */
     bool resumes ="""
 SCENARIO = """
 step = 0.01

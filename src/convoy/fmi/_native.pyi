@@ -37,9 +37,6 @@ class Line:
     def close(self) -> None: ...
 
 def follow_units() -> None: ...
-def grow_stack() -> None:
-    """Adds to the main thread's stack, and its forks', what a group's late units skip."""
-
 def shift_addresses(number: int, /) -> None:
     """Forks with different numbers give their models' stacks and libraries different addresses."""
 

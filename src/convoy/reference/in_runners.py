@@ -1,4 +1,7 @@
-"""Puts a unit in a runner if a host would, and the unit could tell: only there does it have its run's clock.
+"""Puts a unit in a runner if a host would, and the unit could tell.
+
+Only there does it have its run's clock. And a unit that needs a process to itself uses that one's stack and
+heap, which outside a runner hold what Python has left.
 
 A host knows from its probe which models are contained. Here each is tried, and one that reaches outside its
 runner is computed as an open one from step 0, as a host would do it.
@@ -58,7 +61,8 @@ def preferring_runners(make_open: Make, open_builds: set[str]) -> Make:
 
     def make(spec: GroupSpec, models: list[Model], folder: Path, fd: int, care: Care) -> Group | Remote:
         model = replace(models[0], access=replace(models[0].access, images=True))  # `--once` has cleared that
-        if model.may_read_clock and model.sha256 not in open_builds and not contained.obstacle(model):
+        could_tell = model.may_read_clock or model.own_process
+        if could_tell and model.sha256 not in open_builds and not contained.obstacle(model):
             try:
                 group = contained.ContainedGroup(spec, models, folder, os.dup(fd), care)
                 return cast(Group, InRunner(group, model.sha256))

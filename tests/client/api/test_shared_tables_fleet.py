@@ -26,6 +26,6 @@ def test_runs_on_a_shared_table_have_the_references_bits_through_a_takeover_and_
         assert client.session.ask(GetJob(batch.runs[0].id), RunJob).job.shared == {"shared": 0}
         night.fleet.kill(night.until(batch, lambda run: run.master).master)
         runs = client.wait(batch)
-        assert [job.plan for job in client.jobs(runs)] == [job.plan for job in checked]
+        assert [replace(job.plan, date=None) for job in client.jobs(runs)] == [job.plan for job in checked]
         night.assert_matches_reference(runs, files)
         night.assert_matches_reference(client.wait(client.rerun(batch)), files)

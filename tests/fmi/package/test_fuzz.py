@@ -114,6 +114,8 @@ def test_the_native_loop_checks_a_batch_itself(bench, batch):
         f"{model.folder}/resources/",
         False,
         model.pace(0.01),
+        has_own_stack=True,
+        has_own_heap=True,
     )
     for gets in (False, True):
         with pytest.raises(ValueError, match=r"wrong type or size|outside its row"):

@@ -4,7 +4,7 @@ import time
 
 import pytest
 from support import fmus, snippets
-from support.lab import Lab
+from support.lab import Lab, Y, var
 
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
@@ -28,8 +28,11 @@ def test_a_contained_one_repeats_itself_and_its_platform_does_not_follow_the_dat
     assert (found.repeatable, found.images_problem, found.conduct.outputs) == (True, None, {})
 
 
-def test_a_model_that_only_looks_at_the_clock_keeps_its_outputs_in_its_platform(tmp_path):
-    model = unpack(snippets.build(tmp_path / "m.fmu", step="y += time(0) > 0;"), tmp_path / "m")
+def test_a_model_that_times_itself_keeps_its_other_outputs_in_its_platform(tmp_path):
+    timing = "struct timespec now; clock_gettime(CLOCK_MONOTONIC, &now); R[3] = now.tv_nsec;"
+    variables = [Y, var("CPUtime", 3, "output")]
+    fmu = Lab(tmp_path).fmu("m", variables, top="#include <time.h>", step="R[2]++;", get=timing)
+    model = unpack(fmu, tmp_path / "m")
     assert list(probe(model).conduct.outputs) == ["y"]
 
 

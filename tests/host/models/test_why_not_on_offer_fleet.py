@@ -28,7 +28,7 @@ def test_an_output_that_never_repeats_itself_does_no_harm_unless_it_is_published
     for name in "open", "hiding":
         variables = [U, Y, var("CPUtime", 3, "output")]
         lab.fmu(name, variables, top=f"#include <time.h>\nint {name}_;", step="R[2]++;", get=clock)
-    lab.up(hosts=2, more='policy.hiding.outputs = ["y"]')
+    lab.up(hosts=2, more='defaults.images = false\npolicy.hiding.outputs = ["y"]')
     assert "does not repeat itself" in (said := refusal(lab, "open")) and "CPUtime" not in said
     run = lab.submit(lab.scenario("run", {"a": "hiding", "b": "hiding"}, [("a.y", "b.u"), ("b.y", "a.u")]))
     columns = lab.columns(run)

@@ -106,10 +106,11 @@ def test_a_late_use_of_an_address_is_found_under_compute_once(lab):
     assert lab.wait(run)["state"] == "failed"
 
 
-def test_the_reference_names_a_unit_whose_late_rows_follow_addresses_or_unset_memory(lab):  # bug 1644
+def test_the_reference_names_a_unit_whose_late_rows_follow_addresses(lab):  # bug 1644
     habits = {
         "heap": "R[2] = (long)m;",
-        "stack": "volatile unsigned char a[4096]; for (int i = 0; i < 4096; i++) R[2] += a[i];",
+        "stack": "int x; R[2] = (long)&x;",
+        "own_process": "R[2] = (long)m + !getpid();",
     }
     for name, habit in habits.items():
         lab.fmu(name, [Y, GAIN], step=f"if (R[3] > 1 && t > 49.5) {{ {habit} }}")
@@ -136,30 +137,14 @@ DEEP_STACK = "volatile double all[20000], *a = all; for (int i = 0; i < 20000; i
     [(STACK, "step", "step"), (STACK, "new", "leave"), (HEAP, "step", "step")],
     ids=["stack", "stack at the start", "heap"],
 )
-def test_no_accepted_reference_differs_by_what_a_neighbour_left(lab, unset, leaves, reads):  # bug 1931
+def test_no_row_differs_by_what_a_neighbour_left(lab, unset, leaves, reads):  # bug 1931
     fills = unset + "for (int i = 9; i < 120; i++) a[i] = {};"
     lab.fmu("unset", [U, Y, GAIN], **{reads: unset + "if (R[3] > 1) R[2] = a[64] == 7.5;"})
     lab.fmu("near", [U, Y], **{leaves: fills.format(7.5)})
     lab.fmu("far", [U, Y], supplier="z", **{leaves: fills.format(0)})
     units = {"a": ("unset", "parameters = { gain = 2 }"), "b": "near", "c": "z/far"}
     rows = lab.run(units, [("a.y", "b.u"), ("b.y", "a.u")])
-    assert lab.convoy("reference", "run.toml", "-o", "right.csv").returncode or rows == lab.read("right.csv")
-
-
-LARGE_BLOCKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1931: only 4 KiB are blank")
-
-
-@pytest.mark.parametrize("most_bytes", [4096, pytest.param(65536, marks=LARGE_BLOCKS)])
-def test_a_new_block_holds_nothing_that_a_neighbour_has_freed(lab, most_bytes):  # bug 1931
-    step = """for (int size = 64; size <= MOST; size *= 4) {
-        void *all[] = {malloc(size), realloc(malloc(9), size), memalign(64, size), aligned_alloc(8, size), 0};
-        posix_memalign(all + 4, 64, size);
-        for (int n = 0; n < 5; free(all[n++]))
-            for (volatile char *a = all[n]; a < (char *)all[n] + size; *a++ = 1) R[2] += *a != 0;
-    }"""
-    lab.fmu("m", [U, Y], top=f"#include <malloc.h>\n#define MOST {most_bytes}\n", step=step)
-    rows = lab.run({"a": "m", "b": "m"}, [("a.y", "b.u"), ("b.y", "a.u")])
-    assert rows == lab.reference() and rows["a.y"][-1] == rows["b.y"][-1] == 0
+    assert rows == lab.reference() and not any(rows["a.y"])
 
 
 def test_a_block_costs_no_page_that_its_model_leaves_alone(lab):  # bugs 2980 and 2981
@@ -172,8 +157,7 @@ def test_a_block_costs_no_page_that_its_model_leaves_alone(lab):  # bugs 2980 an
     assert lab.reference()["a.y"][-1] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1931: a unit's part of the stack is small")
-def test_a_neighbour_with_a_deep_stack_changes_no_row(lab):
+def test_a_neighbour_with_a_deep_stack_changes_no_row(lab):  # bug 1931
     lab.fmu("deep", [U, Y], step=DEEP_STACK.format(7.5))
     lab.fmu("unset", [U, Y, GAIN], step=STACK + "if (R[3] > 1) R[2] = a[64] == 7.5;")
     units = {"a": "deep", "b": ("unset", "parameters = { gain = 2 }")}
@@ -221,9 +205,10 @@ def costs_of_both_copies(lab):
 
 
 @WATCHED
-def test_a_pure_unit_is_computed_once_and_one_that_reads_the_clock_late_fails_its_run(lab):
-    step = "R[2] += h; for (volatile int i = 0; i < 300000; i++) {} if (R[3] > 1 && t > 30) R[2] = clock();"
-    lab.fmu("m", [Y, GAIN], top="#include <time.h>", step=step)
+def test_a_pure_unit_is_computed_once_and_one_that_draws_a_lot_late_fails_its_run(lab):
+    step = """R[2] += h; for (volatile int i = 0; i < 300000; i++) {}
+        if (R[3] > 1 && t > 30) getrandom(&R[2], 4, 0);"""
+    lab.fmu("m", [Y, GAIN], top="#include <sys/random.h>", step=step)
     # A sample waits for its image no longer than a replay would take. So the run waits for the upload.
     gate = f'if (m->s.k >= 3000 && access("{lab.folder}/stored", F_OK)) sleep(1);'
     lab.fmu("gate", [Y], supplier="z", step=gate)

@@ -27,7 +27,7 @@ STEP = """fprintf(stderr, "<%g>", u); y += u;
     if (u == -2) *(volatile int *)0 = 0;
     if (u == -3) exit(7);
     if (u == -4) fork();
-    for (clock_t until = clock() + CLOCKS_PER_SEC / 5; u == -5 && clock() < until;);"""
+    for (long n = u == -5 ? 6e8 : 0, x = 1; n; n--) __asm__ volatile("imul %0,%0" : "+r"(x));"""
 
 
 class Copy:

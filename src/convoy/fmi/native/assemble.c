@@ -48,6 +48,7 @@ void loop_free(Loop *loop) {
         batch_free(unit->outputs);
         for (Range *next; unit->ranges; unit->ranges = next) next = unit->ranges->next, free(unit->ranges);
         place_free(unit->place);
+        own_memory_free(&unit->memory);
         free(unit->clocks);
         unit->place = NULL, unit->clocks = NULL;
         if (unit->library) continue;
@@ -82,6 +83,8 @@ bool add_unit(Call *call) {
     double step, internal_step, start, stop, tolerance;
     int64_t last_step;
     int64_t ended_cell;
+    int has_own_stack, has_own_heap;
+    if (!take(call, "ii", &has_own_stack, &has_own_heap)) return false;
     if (!take(call, "sssissziddidddnn", &folder, &library, &prefix,
                           &version, &name, &token, &resources,
                           &uses_events, &step, &internal_step, &varies_steps,
@@ -106,7 +109,7 @@ bool add_unit(Call *call) {
                    .resources = resources ? strdup(resources) : NULL};
     units[loop->unit_count++] = unit;
     if (!place_new(folder, &unit->place)) return system_failed(call);
-    USE_STACK_OF(unit);
+    if (has_own_stack && !own_memory_new(&unit->memory, unit->index, has_own_heap)) return system_failed(call);
     return unit_instantiate(loop, unit, library);
 }
 
@@ -198,6 +201,19 @@ bool add_range(Call *call) {
     return true;
 }
 
+typedef struct {
+    Batch *batch;
+    const Cell *row;
+} Assignment;
+
+static bool assign_in_unit(Loop *loop, Unit *unit, const void *given) {
+    const Assignment *it = given;
+    return batch_bind(loop, unit, it->batch, "Set") && batch_set(loop, unit, it->batch, it->row);
+}
+
+static bool set_up_in_unit(Loop *loop, Unit *unit, const void *unused) { return unit_set_up(loop, unit); }
+static bool call_in_unit(Loop *loop, Unit *unit, const void *name) { return unit_call(loop, unit, name); }
+
 bool assign(Call *call) {
     Loop *loop = call->loop;
     int64_t index;
@@ -211,10 +227,7 @@ bool assign(Call *call) {
         !(unit = unit_at(call, index)) || !(batch = take_batch(call, size / sizeof(Cell))))
         return false;
     int text_count = unit->warnings.text_count;
-    USE_STACK_OF(unit);
-    unit_enter(loop, unit);
-    bool ok = batch_bind(loop, unit, batch, "Set") && batch_set(loop, unit, batch, row);
-    unit_leave(loop, unit);
+    bool ok = unit_act(loop, unit, assign_in_unit, &(Assignment){batch, row});
     batch_free(batch);
     if (repeats) unit->warnings.text_count = text_count;
     if (repeats && !loop->failure.fatal) loop->failure.kind = NULL, ok = true;
@@ -225,11 +238,7 @@ bool set_up(Call *call) {
     int64_t index;
     Unit *unit;
     if (!take(call, "n", &index) || !ready(call, ASSEMBLING) || !(unit = unit_at(call, index))) return false;
-    USE_STACK_OF(unit);
-    unit_enter(call->loop, unit);
-    bool ok = unit_set_up(call->loop, unit);
-    unit_leave(call->loop, unit);
-    return ok;
+    return unit_act(call->loop, unit, set_up_in_unit, NULL);
 }
 
 bool configure(Call *call) {
@@ -238,11 +247,7 @@ bool configure(Call *call) {
     Unit *unit;
     if (!take(call, "ni", &index, &enters) || !ready(call, ASSEMBLING) || !(unit = unit_at(call, index)))
         return false;
-    USE_STACK_OF(unit);
-    unit_enter(call->loop, unit);
-    bool ok = unit_call(call->loop, unit, enters ? "EnterConfigurationMode" : "ExitConfigurationMode");
-    unit_leave(call->loop, unit);
-    return ok;
+    return unit_act(call->loop, unit, call_in_unit, enters ? "EnterConfigurationMode" : "ExitConfigurationMode");
 }
 
 bool add_feed(Call *call) {

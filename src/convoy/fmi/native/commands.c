@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <string.h>
 #include <sys/param.h>
+#include <sys/uio.h>
 
 #include "call.h"
 #include "scout.h"
@@ -100,16 +101,17 @@ static bool advance(Call *call) {
     return give(call, "n", done) && give_warned_steps(call);
 }
 
+static bool deserialize_in_unit(Loop *loop, Unit *unit, const void *given) {
+    const struct iovec *state = given;
+    return unit_deserialize(loop, unit, state->iov_base, state->iov_len);
+}
+
 static bool deserialize(Call *call) {
     int64_t index, size;
-    const char *state;
+    char *state;
     Unit *unit;
     if (!take(call, "ny", &index, &state, &size) || !ready(call, STEPPING) || !(unit = unit_at(call, index))) return false;
-    USE_STACK_OF(unit);
-    unit_enter(call->loop, unit);
-    bool ok = unit_deserialize(call->loop, unit, state, size);
-    unit_leave(call->loop, unit);
-    return ok;
+    return unit_act(call->loop, unit, deserialize_in_unit, &(struct iovec){state, size});
 }
 
 static size_t transfer_part(void *place, size_t size, char *bytes, size_t at, bool restores) {

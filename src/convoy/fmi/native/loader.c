@@ -13,8 +13,8 @@
  */
 #define _GNU_SOURCE
 #include "loader.h"
-#include "blank_heap.h"
 #include "libc_names.h"
+#include "loop.h"
 #include "own_names.h"
 
 #include <dlfcn.h>
@@ -84,7 +84,6 @@ static int divert_earlier(struct dl_phdr_info *info, size_t size, void *unused) 
 
 void loader_prepare(void) {
     if (plain_dlopen) return;
-    blank_heap_begin();
     divert(dlsym(dlopen(LIBC_SO, RTLD_NOW), "environ"), &environ);
     plain_dlopen = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlopen");
     divert(plain_dlopen, discerning_dlopen);
@@ -107,12 +106,36 @@ static void rebind(const Object *object) {
     }
 }
 
+/* By name, as a library that Python has loaded is bound lazily. */
+static void bind_allocators(const Object *object) {
+    EACH_RELOCATION(each, object) {
+        const Elf64_Sym *symbol = object->symbols + ELF64_R_SYM(each->r_info);
+        if (!HOLDS_ADDRESS(ELF64_R_TYPE(each->r_info)) || symbol->st_shndx != SHN_UNDEF) continue;
+        void *ours = own_allocator(object->names + symbol->st_name), **slot = (void **)(object->base + each->r_offset);
+        if (ours && *slot != ours) object_write(object, slot, (uintptr_t)ours);
+    }
+}
+
+static int bind_if_cpps(struct dl_phdr_info *info, size_t size, void *model) {
+    if (!strstr(info->dlpi_name, "/libstdc++.so")) return 0;
+    Object object = object_of(info);
+    if (object_needs(model, &object)) bind_allocators(&object);
+    return 0;
+}
+
+/* libstdc++ has `new` and `delete`. Its own constructors have run by now, so what it keeps for all lies in no unit's heap. */
+void loader_bind_allocators(const Object *object) {
+    if (!running.unit || !running.unit->memory.heap || !path_is_a_models(object->path)) return;
+    bind_allocators(object);
+    dl_iterate_phdr(bind_if_cpps, (void *)object);
+}
+
 /* Objects come in the order of their link maps. */
 static int rebind_if_next(struct dl_phdr_info *info, size_t size, void *argument) {
     struct link_map **next = argument;
     if (info->dlpi_name != (*next)->l_name) return 0;
     Object object = object_of(info);
-    rebind(&object), blank_heap_bind(&object);
+    rebind(&object), loader_bind_allocators(&object);
     return !(*next = (*next)->l_next);
 }
 

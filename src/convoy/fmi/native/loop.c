@@ -82,16 +82,7 @@ static bool get_outputs(Loop *loop, Unit *unit) {
     return true;
 }
 
-int copys_shift;
-
-static __attribute__((noinline)) bool as_unit(Loop *loop, Unit *unit, bool (*action)(Loop *, Unit *)) {
-    USE_STACK_OF(unit);
-    __asm__ volatile("" : "+r"(action)); /* or it could be inlined above that part */
-    unit_enter(loop, unit);
-    bool ok = action(loop, unit);
-    unit_leave(loop, unit);
-    return ok;
-}
+static bool as_unit(Loop *loop, Unit *unit, bool (*action)(Loop *, Unit *)) { return unit_act(loop, unit, (UnitAction *)(void *)action, NULL); }
 
 static bool for_each_unit(Loop *loop, bool (*action)(Loop *, Unit *)) {
     for (size_t i = 0; i < loop->unit_count; i++)
@@ -133,6 +124,7 @@ bool loop_start(Loop *loop, bool in_turn) {
     if (!(in_turn ? act_and_read(loop, unit_start, STEPPING) : for_each_unit(loop, unit_start))) return false;
     loop->phase = STEPPING;
     if (!loop_read(loop)) return false;
+    for (size_t i = 0; i < loop->unit_count; i++) own_memory_wipe_stack(&loop->units[i]->memory); /* images need none of it */
     remember(loop);
     return true;
 }

@@ -10,18 +10,11 @@
 #include <stddef.h>
 #include <stdint.h>
 
+#include "own_memory.h"
 #include "place.h"
 
 #include "../../wire/native/convert.h"
 #include "../../wire/native/schedule.h"
-
-enum { STACK_PART_BYTES = (64 << 10) + 256, STACK_PARTS = 16 }; /* the 256 spreads them over the cache */
-extern int copys_shift; /* see shift_runner in runner/stack.c */
-
-/* Each unit has a part of the stack to itself, or one that reads an unset variable would get what its neighbour left.
- * Whatever the present function calls from here on lies in that part. */
-#define USE_STACK_OF(unit) \
-    __asm__ volatile("" : : "r"(__builtin_alloca((unit)->index % STACK_PARTS * STACK_PART_BYTES + ((unit)->index + 1) * copys_shift % 251 * 64)) : "memory")
 
 typedef uint64_t Cell; /* see scenario/model/interface.py */
 
@@ -115,6 +108,7 @@ typedef struct {
     Batch *inputs, *outputs;
     Range *ranges;
     Place *place;
+    OwnMemory memory;
     Surroundings own;
     uint64_t outer_float_modes;
     int error_number; /* its errno */
@@ -199,9 +193,11 @@ typedef struct {
     Loop *loop;
     Unit *unit; /* NULL between two calls of a model */
 } Running;
-extern Running running;
+extern __thread Running running;
 void unit_enter(Loop *, Unit *);
 void unit_leave(Loop *, Unit *);
+typedef bool UnitAction(Loop *, Unit *, const void *argument);
+bool unit_act(Loop *, Unit *, UnitAction *, const void *argument); /* between those two, and on its own stack */
 bool unit_fail(Loop *, Unit *, const char *kind, const char *format, ...)
     __attribute__((format(printf, 4, 5)));
 bool unit_check(Loop *, Unit *, Status, const char *call);

@@ -5,10 +5,9 @@
 #include "trouble.h"
 
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 
-enum { SPARE_REPLY_BYTES = 256, SHIFTS = 251, LARGEST_GAP_BYTES = 64 << 20, HUGE_PAGE_BYTES = 2 << 20, LARGEST_GROWN_STACK_BYTES = 64 << 20 };
+enum { SPARE_REPLY_BYTES = 256, SHIFTS = 251, LARGEST_GAP_BYTES = 64 << 20, HUGE_PAGE_BYTES = 2 << 20 };
 
 static size_t shift; /* see shift_addresses */
 
@@ -87,20 +86,6 @@ static PyObject *shift_addresses(PyObject *module, PyObject *number) {
     Py_RETURN_NONE;
 }
 
-/* A stack keeps the size that it has had, so models and runners see the limit as it was.
-   The kernel leaves it at least 128 MiB of room. It makes the write too, which then cannot crash. */
-static PyObject *grow_stack(PyObject *module, PyObject *unused) {
-    struct rlimit usual;
-    if (getrlimit(RLIMIT_STACK, &usual) || usual.rlim_cur > LARGEST_GROWN_STACK_BYTES) Py_RETURN_NONE;
-    setrlimit(RLIMIT_STACK, &(struct rlimit){usual.rlim_max, usual.rlim_max});
-    uintptr_t wanted = ((uintptr_t)&usual - usual.rlim_cur - STACK_PARTS * STACK_PART_BYTES) & -getpagesize(), reached = wanted;
-    while (syscall(SYS_getcpu, reached, NULL, NULL) && errno == EFAULT) reached += getpagesize();
-    if (reached > wanted) /* a hard limit has stopped it, so plain memory continues it */
-        mmap((void *)wanted, reached - wanted, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
-    setrlimit(RLIMIT_STACK, &usual);
-    Py_RETURN_NONE;
-}
-
 static PyObject *put_own_names_first(PyObject *module, PyObject *arguments) {
     const char *never_own, *allocating;
     int at_once;
@@ -139,7 +124,6 @@ static PyMethodDef FUNCTIONS[] = {
     METHOD("disk_lack", lack_of_disk, METH_VARARGS),
     METHOD("watch_trouble", watch_trouble, METH_NOARGS),
     METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
-    METHOD("grow_stack", grow_stack, METH_NOARGS),
     METHOD("count_loads", count_loads, METH_NOARGS),
     METHOD("watch_addresses", watch_addresses, METH_O), METHOD("noted_addresses", noted_addresses, METH_NOARGS),
     METHOD("note_steps_from", note_steps_from, METH_VARARGS),

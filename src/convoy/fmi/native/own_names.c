@@ -10,8 +10,8 @@
  */
 #define _GNU_SOURCE
 #include "own_names.h"
-#include "blank_heap.h"
 #include "libc_names.h"
+#include "loader.h"
 
 #include <dlfcn.h>
 #include <regex.h>
@@ -247,7 +247,7 @@ EXPORTED void __gmon_start__(void) {
         mark(&caller, &STARTED);
     }
     note_start_up(&caller);
-    libc_names_restore(&caller), blank_heap_bind(&caller);
+    libc_names_restore(&caller), loader_bind_allocators(&caller);
 }
 
 /* dlsym calls a resolver with the loader's lock held, so no other thread is halfway through a dlopen. */

@@ -50,7 +50,7 @@ static FMI void log2_(void *environment, const char *name, Status status, const 
     log3(environment, status, category, message);
 }
 
-Running running;
+__thread Running running;
 
 void unit_enter(Loop *loop, Unit *unit) {
     running = (Running){loop, unit};
@@ -74,6 +74,26 @@ void unit_leave(Loop *loop, Unit *unit) {
     running.unit = NULL;
     own_names_follow_up();
     loop->progress->unit_index = -1;
+}
+
+typedef struct {
+    Loop *loop;
+    Unit *unit;
+    UnitAction *action;
+    const void *argument;
+} Act;
+
+static bool carry_out(void *given) {
+    const Act *act = given;
+    return act->action(act->loop, act->unit, act->argument);
+}
+
+bool unit_act(Loop *loop, Unit *unit, UnitAction *action, const void *argument) {
+    Act act = {loop, unit, action, argument};
+    unit_enter(loop, unit);
+    bool ok = unit->memory.stack_top ? call_on_stack(&act, carry_out, unit->memory.stack_top) : carry_out(&act);
+    unit_leave(loop, unit);
+    return ok;
 }
 
 bool unit_fail(Loop *loop, Unit *unit, const char *kind, const char *format, ...) {
@@ -122,9 +142,10 @@ void *unit_function(Loop *loop, Unit *unit, const char *name) {
 
 bool unit_call(Loop *loop, Unit *unit, const char *name) { return CALL(name, (void *)); }
 
-/* Uses up the heap's gaps, which differ from process to process. The objects that a model makes next then lie in the
- * same order in a worker, a runner and the reference, and some models add up their objects in that order. */
+/* For a unit that has its process's heap. It uses up the gaps, which differ from process to process, so the objects that the
+ * model makes next lie in new pages, and in the same order everywhere. Some models add up their objects in that order. */
 static void fill_heaps_gaps(void) {
+    if (running.unit->memory.heap) return;
     int models_errno = errno;
     enum { LARGE = 64 << 10, CACHED = 1032, STEP = 16 }; /* glibc keeps a list of gaps for each size up to CACHED */
     char *volatile taken = malloc(256 << 10); /* glibc then maps only larger objects apart, as it does after Python's start */
@@ -138,10 +159,11 @@ static void fill_heaps_gaps(void) {
         while (taken && taken < unused_from && (most_bytes -= size) > 0);
         free(realloc(taken, size + 2 * CACHED)); /* or it would be a new gap */
     }
+    malloc_trim(0), taken = malloc(getpagesize()); /* the rest of the last page is used too */
     errno = models_errno;
 }
 
-static bool load(Loop *loop, Unit *unit, const char *path) {
+static bool load(Loop *loop, Unit *unit, const void *path) {
     brought_check(path);
     fill_heaps_gaps();
     unit->library = loader_load(path);
@@ -149,7 +171,7 @@ static bool load(Loop *loop, Unit *unit, const char *path) {
     return (unit->do_step = unit_function(loop, unit, "DoStep"));
 }
 
-static bool instantiate(Loop *loop, Unit *unit) {
+static bool instantiate(Loop *loop, Unit *unit, const void *unused) {
     void *function = unit_function(loop, unit, unit->version == 2 ? "Instantiate" : "InstantiateCoSimulation");
     if (!function) return false;
     bool logs = getenv("CONVOY_MODEL_LOGGING"); /* `convoy host replay` sets it */
@@ -157,6 +179,7 @@ static bool instantiate(Loop *loop, Unit *unit) {
     if (unit->version == 2) {
         typedef FMI void *Instantiate(const char *, int, const char *, const char *, void *, int visible, int logging);
         void *callbacks[] = {log2_, MODELS(calloc), MODELS(free), NULL, unit};
+        if (unit->memory.heap) callbacks[1] = own_calloc, callbacks[2] = own_free;
         memcpy(unit->callbacks, callbacks, sizeof callbacks);
         unit->instance = ((Instantiate *)function)(unit->name, FMI2_CO_SIMULATION, unit->token, unit->resources,
                                                    unit->callbacks, 0, logs);
@@ -173,12 +196,9 @@ bool unit_instantiate(Loop *loop, Unit *unit, const char *library) {
     unit->own.float_modes = DEFAULT_FLOAT_MODES;
     /* Seed 1 and 128 bytes are what a new process has. */
     unit->random_state = setstate(initstate(1, (char *)unit->own.random_state, sizeof unit->own.random_state));
-    unit_enter(loop, unit);
-    bool ok = load(loop, unit, library);
-    if (!ok) loop->failure.kind = "library"; /* which no licence or parameter can change */
-    ok = ok && instantiate(loop, unit);
-    unit_leave(loop, unit);
-    return ok;
+    if (!unit_act(loop, unit, load, library)) return loop->failure.kind = "library", false; /* no licence or parameter can change that */
+    own_memory_wipe_stack(&unit->memory); /* what the loader has left depends on which libraries were there already */
+    return unit_act(loop, unit, instantiate, NULL);
 }
 
 #define EXPERIMENT(name, Flag)                                                                                       \

@@ -102,10 +102,8 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         # A passing trouble may have been what changed its inputs or its start.
         usual = start == "plain" and trials.varies == bool(model.inputs)
         if first.conduct and second.conduct and first.conduct.loads_like(second.conduct):
-            outputs = (
-                first.conduct.outputs if usual and first.conduct.outputs == second.conduct.outputs else {}
-            )
-            verdict = replace(verdict, conduct=replace(first.conduct, outputs=trials.undated(outputs)))
+            outputs = trials.lasting(first.conduct.outputs, second.conduct.outputs) if usual else {}
+            verdict = replace(verdict, conduct=replace(first.conduct, outputs=outputs))
         return replace(verdict, start=start, differing=trials.differing(first, verdict))
 
 
@@ -274,13 +272,13 @@ class _Trials:
             return saving, problem
         return saving, saving.problem or _difference(saving, *self._run(model, Pass(steps), shift=1))
 
-    def undated(self, outputs: dict[str, int]) -> dict[str, int]:
-        """Those that no date changes. They go into its platform, which must be the same tomorrow."""
-        if not (outputs and (model := self._contained) and model.may_read_clock):
-            return outputs
+    def lasting(self, first: dict[str, int], second: dict[str, int]) -> dict[str, int]:
+        """Of two lives' outputs, those that every probe would find, on any day. They go into its platform."""
+        if not ((model := self._contained) and model.may_read_clock):
+            return first if first == second else {}
         (earlier,) = self._run(model, Pass(COMPARED_STEPS), age_s=_OTHER_DATE_S)
-        then = earlier.conduct.outputs if earlier.conduct else outputs  # its licence may be younger
-        return {name: checksum for name, checksum in outputs.items() if then.get(name) == checksum}
+        then = earlier.conduct.outputs if earlier.conduct else first  # its licence may be younger
+        return {name: found for name, found in first.items() if second.get(name) == then.get(name) == found}
 
     def run_again(self, *passes: Pass) -> list[Outcome]:
         """A model that may be open waits for another second, so that a seed from the host's clock shows."""

@@ -207,6 +207,7 @@ def _instantiate(loop: Loop, unit: UnitSpec, model: Model, home: Home, pace: Pac
         os.fsencode(own.folder), os.fsencode(library),
         model.binary.prefix, model.major_version, unit.instance_name,
         model.guid, resources, model.uses_events, pace,
+        has_own_stack=not model.own_process, has_own_heap=not (model.own_process or model.binary.allocators),
     )  # fmt: skip
 
 

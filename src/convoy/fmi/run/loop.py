@@ -160,8 +160,13 @@ class Loop:
         resources: str | None,
         uses_events: bool,
         pace: Pace,
+        has_own_stack: bool,
+        has_own_heap: bool,
     ) -> None:
-        self.ask("add_unit", folder, library, prefix, version, name, token, resources, uses_events, *pace)
+        own = has_own_stack, has_own_heap  # see native/own_memory.c
+        self.ask(
+            "add_unit", *own, folder, library, prefix, version, name, token, resources, uses_events, *pace
+        )
 
     def set_rhythm(self, unit: int, stride: int, row_step: float, clocks: bytes) -> None:
         """It takes one step in `stride`, each `row_step` long. See native/loop.h for the clocks."""

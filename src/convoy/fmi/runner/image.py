@@ -28,6 +28,8 @@ _MAGIC = b"convoy-image-4\0\0"
 _TRAILER = struct.Struct("<QQ")
 _KERNEL = struct.Struct("qq2q8s24s")  # then each signal's action; see tell_kernel_state in runner.c
 _THREAD_HEAD_BYTES = 1024  # of glibc's `struct pthread`, whose `tid` lies at 720
+_HAS_HUGE_PAGES = os.path.isdir("/sys/kernel/mm/transparent_hugepage")
+_HUGE_PAGE_BYTES, _MADV_NOHUGEPAGE = 2 << 20, 15
 _MOST_RUN_PAGES = 4096
 _READ_BYTES = 64 << 10  # so that they stay in the CPU's cache, and malloc maps no fresh pages
 _OF_THE_HOST = Checksums()  # one for all runners, as each has libc
@@ -300,6 +302,9 @@ def plan_memory(plan: Script, regions: list[Region], path: Path) -> None:
     for each in regions:
         protection = script.READ | script.WRITE if each.pages else each.protection
         plan.map(each.start, each.end, protection, each.file, each.offset)
+        is_sparse = sum(size for _, (_, size) in each.pages) < _HUGE_PAGE_BYTES <= each.end - each.start
+        if is_sparse and protection and _HAS_HUGE_PAGES:  # or each unit's stack and heap could take one
+            plan.call("madvise", each.start, each.end - each.start, _MADV_NOHUGEPAGE)
     plan.call("open", path, os.O_RDONLY)
     for each in regions:
         for address, (offset, size) in each.pages:

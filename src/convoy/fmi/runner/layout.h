@@ -15,9 +15,6 @@ enum { CONTROL_FD = 900, SCRIPT_FD, FOLDER_FD, PROGRAM_FD };
 typedef _Bool TrapHook(void *context);
 #define TRAP_HOOK (*(TrapHook **)0x3ff200)
 
-/* stack.c */
-extern char *outer_stack; /* to which `call_on_stack` returns */
-extern char *models_stack;
-_Bool call_on_stack(void *argument, _Bool (*function)(void *), char *top); /* with all other registers cleared */
+extern char *models_stack; /* stack.c */
 
 #endif

@@ -25,6 +25,7 @@
 enum { STACK_BYTES = 8 << 20, WIPED_BYTES = 4 << 20, KEPT_BUFFER_BYTES = 256 << 10, SIGNALS = 64, SIGNAL_SET_BYTES = 8 };
 
 static Loop loop;
+static char *stack_start; /* `models_stack` before any shift */
 
 /* Changes the size of a buffer that begins at a fixed address. */
 static bool resize(char *start, size_t *size, size_t wanted) {
@@ -57,14 +58,13 @@ static bool obey_there(void *call) { return obey(call), true; }
 /* What loading has left on the models' stack, such as the numbers of inodes, differs between instances. */
 static void obey_before_step_1(Call *call) {
     call_on_stack(call, obey_there, models_stack);
-    if (loop.phase == STEPPING) madvise(models_stack - WIPED_BYTES, WIPED_BYTES, MADV_DONTNEED);
+    if (loop.phase == STEPPING) madvise(stack_start - WIPED_BYTES, WIPED_BYTES, MADV_DONTNEED);
 }
 
 static void resume(void);
 
 static bool serve(void *unused) {
     size_t command_room = 0, reply_room = 0, row_room = 0;
-    outer_stack = NULL; /* it never returns there, and a restored memory must equal its image's */
     send_reply(&(void (*)(void)){resume}, sizeof(void *));
     for (;;) {
         Call call = {&loop, (char *)COMMAND_AT, .fds = {-1, -1, -1}, .reply = (char *)REPLY_AT, .make_room = make_room};
@@ -104,6 +104,6 @@ int main(int count, char **arguments) {
     if (!trouble_watch(0)) _exit(1);
     scouts_are_siblings = true;
     places_follow();
-    models_stack = (char *)((uintptr_t)__builtin_frame_address(0) & -4096L) - 4096;
+    models_stack = stack_start = (char *)((uintptr_t)__builtin_frame_address(0) & -4096L) - 4096;
     resume();
 }

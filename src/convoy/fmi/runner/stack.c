@@ -1,4 +1,4 @@
-/* Gives the models a stack that nothing else uses.
+/* Runs the loop on a stack that nothing else uses. A unit that is alone in its process stays there; see native/own_memory.c.
  *
  * A model that reads a variable before it sets it gets whatever was on its stack. Here that depends only on the steps
  * so far: not on how they were cut into blocks, on images, or on whether this is a scout.
@@ -14,18 +14,7 @@
 #include "../native/own_call.h"
 #include "layout.h"
 
-char *models_stack, *outer_stack;
-
-__asm__(".text; .globl call_on_stack; .hidden call_on_stack\n"
-        "call_on_stack: .cfi_startproc; .cfi_undefined rip\n" /* a backtrace ends here */
-        "  .irp r,rbp,rbx,r12,r13,r14,r15; push %\\r; .endr\n"
-        "  mov %rsp,outer_stack(%rip); mov %rdx,%rsp\n"
-        "  .irp r,eax,ebx,ecx,edx,ebp,r8d,r9d,r10d,r11d,r12d,r13d,r14d,r15d; xor %\\r,%\\r; .endr\n"
-        "  .irp n,0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15; pxor %xmm\\n,%xmm\\n; .endr\n"
-        "  call *%rsi\n"
-        "  mov outer_stack(%rip),%rsp; movq $0,outer_stack(%rip)\n"
-        "  .irp r,r15,r14,r13,r12,rbx,rbp; pop %\\r; .endr\n"
-        "  ret; .cfi_endproc\n");
+char *models_stack;
 
 static char *reserve(size_t size) { return mmap(NULL, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); }
 
@@ -34,6 +23,7 @@ static char *reserve(size_t size) { return mmap(NULL, size, PROT_NONE, MAP_PRIVA
 bool shift_runner(Call *call) {
     enum { PAGE_BYTES = 4096, OVER_ANY_GAP_BYTES = 32 << 10, OVER_ANY_GAP_PAGES = 512 };
     if (!take(call, "i", &copys_shift)) return false;
+    models_stack -= copys_shift % 251 * 64;
     void *volatile block = malloc(OVER_ANY_GAP_BYTES + 64 * copys_shift - sizeof(size_t));
     char *pages = reserve((OVER_ANY_GAP_PAGES + copys_shift) * PAGE_BYTES), *gap;
     if (!block || pages == MAP_FAILED) return system_failed(call);

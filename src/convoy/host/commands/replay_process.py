@@ -9,7 +9,6 @@ from pathlib import Path
 import msgspec
 
 from convoy.errors import ConvoyError
-from convoy.fmi import _native
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.input_files import RecordingProcesses
@@ -72,7 +71,6 @@ def main() -> None:
     progress_fd = progress.create(folder / PROGRESS)
     os.environ[_LOGGING] = "1"
     isolate.dedicate_process()
-    _native.grow_stack()
     try:
         verdict, status = _replay(folder, progress_fd)
     except Died as death:

@@ -91,7 +91,6 @@ class _Server:
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the agent's to handle
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
-        _native.grow_stack()
         namespaces.refusal()  # once for all workers
         child_programs.adopt_orphans()
         gc.freeze()  # or a collection would copy every shared page into each worker

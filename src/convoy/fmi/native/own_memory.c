@@ -1,0 +1,115 @@
+/* A model that reads a variable or a block before it sets it gets whatever lay there. With a stack and a heap of its own,
+ * that is never another unit's, so its rows depend neither on its neighbours nor on how units are grouped.
+ *
+ * This is for the models that sandbox/sharing.py lets share a process. They have one thread, and hand libc no block that it
+ * would free. loader.c binds their libraries, and C++'s, to the allocators below. libc keeps its own heap for itself.
+ */
+#define _GNU_SOURCE
+#include "own_memory.h"
+
+#include <errno.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/param.h>
+#include <sys/resource.h>
+
+#include "loop.h"
+#include "own_call.h"
+
+enum { LEAST_STACK_BYTES = 8 << 20, MOST_STACK_BYTES = 1 << 30, GUARD_BYTES = 1 << 20, SPARE_BYTES = 64 << 10 };
+enum { PLAIN_ALIGNMENT = 16, LINE_BYTES = 64 };
+
+int copys_shift;
+
+#ifdef __x86_64__
+__asm__(".text; .globl call_on_stack; .hidden call_on_stack\n"
+        "call_on_stack: .cfi_startproc; .cfi_undefined rip\n" /* a backtrace ends here */
+        "  .irp r,rbp,rbx,r12,r13,r14,r15; push %\\r; .endr\n"
+        "  mov %rsp,-16(%rdx); lea -16(%rdx),%rsp\n"
+        "  .irp r,eax,ebx,ecx,edx,ebp,r8d,r9d,r10d,r11d,r12d,r13d,r14d,r15d; xor %\\r,%\\r; .endr\n"
+        "  .irp n,0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15; pxor %xmm\\n,%xmm\\n; .endr\n"
+        "  call *%rsi\n"
+        "  mov (%rsp),%rdx; movq $0,(%rsp); mov %rdx,%rsp\n" /* that word differs between a unit and its scout */
+        "  .irp r,r15,r14,r13,r12,rbx,rbp; pop %\\r; .endr\n"
+        "  ret; .cfi_endproc\n");
+#else
+__asm__(".text; .globl call_on_stack; .hidden call_on_stack\n"
+        "call_on_stack: .cfi_startproc; .cfi_undefined x30\n"
+        "  stp x29,x30,[sp,#-16]!; mov x29,sp; mov sp,x2; blr x1; mov sp,x29; ldp x29,x30,[sp],#16\n"
+        "  ret; .cfi_endproc\n");
+#endif
+
+/* Units begin at different places in their pages, or they would compete for the same lines of the CPU's cache. */
+bool own_memory_new(OwnMemory *own, int unit_index, bool with_heap) {
+    size_t skipped_bytes = (5 * unit_index + copys_shift) % 31 * LINE_BYTES;
+    struct rlimit limit;
+    if (OWN_CALL(SYS_prlimit64, 0, RLIMIT_STACK, NULL, &limit)) return false;
+    size_t bytes = roundup(MIN(MAX(limit.rlim_cur, LEAST_STACK_BYTES), MOST_STACK_BYTES), SPARE_BYTES) + SPARE_BYTES;
+    char *guard = mmap(NULL, GUARD_BYTES + bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (guard == MAP_FAILED) return false;
+    *own = (OwnMemory){NULL, guard + GUARD_BYTES + bytes - skipped_bytes, guard, bytes};
+    if (OWN_CALL(SYS_mprotect, guard + GUARD_BYTES, bytes, PROT_READ | PROT_WRITE)) return false;
+    OWN_CALL(SYS_madvise, guard + GUARD_BYTES, bytes, MADV_NOHUGEPAGE);
+    return !with_heap || (own->heap = heap_new(skipped_bytes));
+}
+
+void own_memory_wipe_stack(const OwnMemory *own) {
+    if (own->stack_top) OWN_CALL(SYS_madvise, own->stack_mapping + GUARD_BYTES, own->stack_bytes, MADV_DONTNEED);
+}
+
+void own_memory_free(OwnMemory *own) {
+    if (own->stack_top) munmap(own->stack_mapping, GUARD_BYTES + own->stack_bytes);
+    own->stack_top = NULL;
+}
+
+static Heap *running_heap(void) { return running.unit ? running.unit->memory.heap : NULL; }
+
+static void *own_malloc(size_t size) {
+    Heap *heap = running_heap();
+    return heap ? heap_take(heap, size, PLAIN_ALIGNMENT, false) : malloc(size);
+}
+
+void *own_calloc(size_t count, size_t size) {
+    Heap *heap = running_heap();
+    if (!heap) return calloc(count, size);
+    return __builtin_mul_overflow(count, size, &size) ? (errno = ENOMEM, NULL) : heap_take(heap, size, PLAIN_ALIGNMENT, true);
+}
+
+void own_free(void *block) {
+    Heap *heap = block ? heap_of(block) : NULL;
+    heap ? heap_give_back(heap, block) : free(block);
+}
+
+static void *own_realloc(void *block, size_t size) {
+    if (!block) return own_malloc(size);
+    Heap *heap = heap_of(block);
+    if (!heap) return realloc(block, size);
+    return size ? heap_resize(heap, block, size) : (heap_give_back(heap, block), NULL);
+}
+
+static void *own_aligned_alloc(size_t alignment, size_t size) {
+    Heap *heap = running_heap();
+    return heap && alignment && powerof2(alignment) ? heap_take(heap, size, alignment, false) : aligned_alloc(alignment, size);
+}
+
+static int own_posix_memalign(void **block, size_t alignment, size_t size) {
+    if (alignment < sizeof(void *) || !powerof2(alignment)) return EINVAL;
+    void *taken = own_aligned_alloc(alignment, size);
+    return taken ? (*block = taken, 0) : ENOMEM;
+}
+
+static char *own_strndup(const char *text, size_t most_bytes) {
+    size_t size = strnlen(text, most_bytes);
+    char *copy = own_malloc(size + 1);
+    return copy ? (copy[size] = 0, memcpy(copy, text, size)) : NULL;
+}
+
+static char *own_strdup(const char *text) { return own_strndup(text, strlen(text)); }
+
+void *own_allocator(const char *name) {
+#define IF_NAMED(function) if (!strcmp(name, #function) || !strcmp(name, "__" #function)) return own_##function;
+    IF_NAMED(malloc) IF_NAMED(calloc) IF_NAMED(realloc) IF_NAMED(free) IF_NAMED(aligned_alloc) IF_NAMED(posix_memalign)
+    IF_NAMED(strdup) IF_NAMED(strndup)
+    return NULL;
+}
