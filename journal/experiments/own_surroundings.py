@@ -19,7 +19,8 @@ STEPS = {
     "plain": "y += u;",
     "clock": "struct timespec s; clock_gettime(CLOCK_MONOTONIC, &s);",
     "rdtsc": "__builtin_ia32_rdtsc();",
-    "10 blocks": "void *p[10]; for (int i = 0; i < 20; i++) i < 10 ? p[i] = malloc(40 << i % 6) : free(p[i - 10]);",
+    "10 blocks": """void *p[10];
+        for (int i = 0; i < 20; i++) i < 10 ? p[i] = malloc(40 << i % 6) : free(p[i - 10]);""",
 }
 
 

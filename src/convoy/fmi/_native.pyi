@@ -2,6 +2,28 @@
 
 from typing import Any, Self
 
+# See native/shared_numbers.h.
+INTEGER: int
+REAL: int
+NOTHING: int
+OWN_CALL_MARK: int
+THROUGH_LIBC: int
+UNBOUND_STATUS: int
+CONTROL_FD: int
+SCRIPT_FD: int
+FOLDER_FD: int
+PROGRAM_FD: int
+ANSWER_AT: int
+VARIABLE_READ: int
+VARIABLE_UNREAD: int
+VARIABLE_LEFT_OUT: int
+FIRST_TROUBLE_SIGNAL: int
+LOG_FLAGS: int
+SCRIPT_AT: int
+PROGRESS_AT: int
+OWN_END: int
+TROUBLE_ERRORS: bytes
+
 class Resident:
     """A loop in this process. It obeys the commands of `run.loop`."""
 

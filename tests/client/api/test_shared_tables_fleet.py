@@ -4,6 +4,7 @@ import math
 import tomllib
 
 import tomli_w
+from msgspec.structs import replace
 from support.fleets import running
 
 from convoy.wire.messages.requests import GetJob, RunJob

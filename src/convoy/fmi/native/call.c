@@ -5,7 +5,7 @@
 #include <stdarg.h>
 #include <string.h>
 
-enum { INTEGER = -1, REAL = -2, NOTHING = -3 }; /* as in run/loop.py */
+#include "shared_numbers.h"
 
 static size_t padded(size_t size) { return (size + 8) & ~(size_t)7; }
 

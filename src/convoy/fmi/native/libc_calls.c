@@ -37,7 +37,6 @@ static long with_errno(long result) { return result < 0 && result > -4096 ? (err
 /* A pause restarts a call that waits for the guard, even one that it has just answered; see seccomp_unotify(2).
  * So the guard is asked only what it can safely answer twice. */
 
-enum { THROUGH_LIBC = 0x5c0b0000 }; /* in calls.py too */
 enum { SIGNAL_SET_BYTES = 8, HAS_RESTORER = 0x04000000 };
 
 typedef struct {
@@ -108,7 +107,6 @@ static int our_clock_nanosleep(clockid_t clock, int flags, const struct timespec
 }
 
 /* Each of the host's variables lies in the first stack, after a mark; see runner/variables.py. */
-enum { READ = 1, UNREAD, LEFT_OUT };
 static char **first_variables, *last_text;
 
 static char *our_getenv(const char *name) {
@@ -117,8 +115,8 @@ static char *our_getenv(const char *name) {
         char *text = *each;
         if (*text != *name || strncmp(text, name, size) || text[size] != '=') continue;
         bool has_mark = (char *)first_variables < text && text <= last_text;
-        while (has_mark && text[-1] == LEFT_OUT) kernel_call(SYS_afs_syscall, 0, 0, 0, 0, 0, 0); /* the guard ends it */
-        if (has_mark && text[-1] == UNREAD) text[-1] = READ;
+        while (has_mark && text[-1] == VARIABLE_LEFT_OUT) kernel_call(SYS_afs_syscall, 0, 0, 0, 0, 0, 0); /* the guard ends it */
+        if (has_mark && text[-1] == VARIABLE_UNREAD) text[-1] = VARIABLE_READ;
         return text + size + 1;
     }
     return NULL;

@@ -133,9 +133,16 @@ static PyMethodDef FUNCTIONS[] = {
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "convoy.fmi._native", .m_size = -1,
                              .m_methods = FUNCTIONS};
 
+static bool add_numbers(PyObject *module) {
+    static const char errors[] = {TROUBLE_ERRORS, 0};
+#define ADD(name, ...) !PyModule_AddIntConstant(module, #name, name) &&
+    return SHARED_NUMBERS(ADD) ADD(LOG_FLAGS) ADD(SCRIPT_AT) ADD(PROGRESS_AT) ADD(OWN_END)
+           !PyModule_AddObjectRef(module, "TROUBLE_ERRORS", PyBytes_FromString(errors));
+}
+
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&MODULE);
-    if (module && !PyModule_AddType(module, &ResidentType) && !PyModule_AddType(module, &LineType)) return module;
+    if (module && !PyModule_AddType(module, &ResidentType) && !PyModule_AddType(module, &LineType) && add_numbers(module)) return module;
     Py_XDECREF(module);
     return NULL;
 }

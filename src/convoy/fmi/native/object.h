@@ -5,6 +5,8 @@
 #include <link.h>
 #include <stdbool.h>
 
+#include "shared_numbers.h"
+
 #if defined(__x86_64__)
 #define IS_CALL(type) (type == R_X86_64_JUMP_SLOT)
 #define HOLDS_ADDRESS(type) (IS_CALL(type) || type == R_X86_64_GLOB_DAT || type == R_X86_64_64)
@@ -12,8 +14,6 @@
 #define IS_CALL(type) (type == R_AARCH64_JUMP_SLOT)
 #define HOLDS_ADDRESS(type) (IS_CALL(type) || type == R_AARCH64_GLOB_DAT || type == R_AARCH64_ABS64)
 #endif
-
-enum { UNBOUND_STATUS = 86 }; /* as in symbols.py */
 
 typedef struct {
     const char *path;

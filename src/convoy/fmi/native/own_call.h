@@ -5,7 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-enum { OWN_CALL_MARK = 0x5c0a0000 }; /* whole pages, so that it can be the unused offset of an anonymous mapping */
+#include "shared_numbers.h"
 
 #define OWN_CALL(...) OWN_CALL_(__VA_ARGS__, 0, 0, 0, 0, 0, 0)
 #define OWN_CALL_(number, a, b, c, d, e, ...) \

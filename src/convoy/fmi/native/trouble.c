@@ -28,9 +28,7 @@ static bool is_watching, first_is_excused;
 static pid_t instance;
 static pthread_t first_thread;
 
-/* These three are in trouble.py too. Each error has a signal, by which the instance ends. */
-static const int ERRORS[] = {ENOSPC, EDQUOT, EIO, EROFS, ESTALE, EUCLEAN, EFBIG, EMFILE, ENFILE, ENOMEM};
-enum { FIRST_SIGNAL = 48, LOG_FLAGS = O_WRONLY | O_APPEND | O_NOATIME };
+static const int ERRORS[] = {TROUBLE_ERRORS};
 enum { MOST_BYTES_AT_ONCE = 0x7ffff000, SIGNAL_SET_BYTES = 8 }; /* see write(2) */
 
 #define OURS(...) OURS_(__VA_ARGS__, 0, 0, 0, 0, 0)
@@ -63,8 +61,8 @@ void trouble_excuse(bool is_excused) { first_is_excused = is_excused; }
 
 /* The caller never goes on. If it merely ended, a model that had started it would take that for an answer. */
 void trouble_end(int error) {
-    int signal = FIRST_SIGNAL;
-    while (ERRORS[signal - FIRST_SIGNAL] != error) signal++;
+    int signal = FIRST_TROUBLE_SIGNAL;
+    while (ERRORS[signal - FIRST_TROUBLE_SIGNAL] != error) signal++;
     long default_action[4] = {0}, set = 1L << (signal - 1);
     OURS(SYS_rt_sigaction, signal, default_action, 0, SIGNAL_SET_BYTES);
     OURS(SYS_rt_sigprocmask, SIG_UNBLOCK, &set, 0, SIGNAL_SET_BYTES);

@@ -12,9 +12,11 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from convoy.fmi import _native
 from convoy.fmi.package import elf, library_copies
 
-UNBOUND_STATUS = 86  # of a process that met such a doubt only while loading. Its last line says which.
+# Of a process that met such a doubt only while loading. Its last line says which.
+UNBOUND_STATUS = _native.UNBOUND_STATUS
 
 _LIBC = re.compile(r"lib([cm])(-[\d.]+)?\.so[\d.]*")
 _GLIBC = re.compile(

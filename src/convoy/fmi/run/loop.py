@@ -9,13 +9,14 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any, Protocol
 
+from convoy.fmi import _native
 from convoy.fmi.package.cell_layout import Batch
 from convoy.fmi.package.model import Pace
 
 Rows = bytes | bytearray | memoryview
 _Value = Rows | str | int | float | None
 
-_INTEGER, _REAL, _NOTHING = -1, -2, -3
+_INTEGER, _REAL, _NOTHING = _native.INTEGER, _native.REAL, _native.NOTHING
 _KIND, _AN_INTEGER, _A_REAL = struct.Struct("<q"), struct.Struct("<qq"), struct.Struct("<qd")
 DONE = _AN_INTEGER.pack(_INTEGER, 0)  # the reply to a command that gives nothing
 _FEW_INPUT_BYTES = 64 << 10  # these are sent even if their steps will not all be taken

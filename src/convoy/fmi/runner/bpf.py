@@ -4,7 +4,8 @@ import struct
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK
+from convoy.fmi._native import OWN_CALL_MARK
+from convoy.fmi.runner.calls import NUMBERS
 
 ALLOW, NOTIFY, FAIL = 0x7FFF0000, 0x7FC00000, 0x50000  # the last takes an errno
 _LOAD, _MASK, _GIVE, _EQUAL, _AT_LEAST, _HAS_BITS = 0x20, 0x54, 0x06, 0x15, 0x35, 0x45

@@ -45,9 +45,6 @@ ALLOWED_IF = {
     "arch_prctl": (0, 0xFFFFFFFF, [0x1002, 0x3001]),  # ARCH_SET_FS, and a question about CET
 }
 
-OWN_CALL_MARK = 0x5C0A0000  # in a call's sixth argument; see native/own_call.h
-THROUGH_LIBC = 0x5C0B0000  # likewise, in some of a model's calls; see native/libc_calls.c
-
 
 class Uncontained(ConvoyError):
     """An instance was about to do what no image could hold. It names files, so is for the model's owner."""

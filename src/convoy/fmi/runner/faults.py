@@ -16,8 +16,8 @@ from convoy.fmi.runner.calls import Uncontained
 FILTER = bpf.on(
     ["rt_sigaction"], bpf.when(bpf.equals(bpf.LOW_HALVES[0], signal.SIGSEGV), bpf.give(bpf.NOTIFY))
 )
-# These are in loader.c too. An answer is the handler that gets faults unasked, an action, and some lines.
-ANSWER_AT, _ANSWER = 0x3FF000, struct.Struct("Q56s")
+# For loader.c. An answer is the handler that gets faults unasked, an action, and some lines.
+ANSWER_AT, _ANSWER = _native.ANSWER_AT, struct.Struct("Q56s")
 _HANDLER_AFTER_ENTRY, _RESTORER_AFTER_ENTRY = 32, 96
 
 _ACTION = struct.Struct("4Q")  # a handler, flags, a restorer and a mask

@@ -22,9 +22,10 @@ import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
+from convoy.fmi._native import THROUGH_LIBC
 from convoy.fmi.package.checksums import MODIFIED_NS
 from convoy.fmi.runner import bpf, faults, purity, script
-from convoy.fmi.runner.calls import ALLOWED, ALLOWED_IF, THROUGH_LIBC, is_allowed, name_of
+from convoy.fmi.runner.calls import ALLOWED, ALLOWED_IF, is_allowed, name_of
 from convoy.fmi.runner.calls import Uncontained as Uncontained
 from convoy.fmi.runner.continuity import Broken, Continuity, Readings
 from convoy.fmi.runner.file_numbers import FileNumbers, SavedNumbers

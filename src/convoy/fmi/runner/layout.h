@@ -1,19 +1,14 @@
-/* What a runner has beside its models. No image holds any of it. script.py has the same numbers. */
+/* What a runner has beside its models. No image holds any of it. native/shared_numbers.h has its addresses. */
 #ifndef CONVOY_LAYOUT_H
 #define CONVOY_LAYOUT_H
 
-enum { CONTROL_FD = 900, SCRIPT_FD, FOLDER_FD, PROGRAM_FD };
-#define FOLDER "/proc/self/fd/902"
+#include "../native/shared_numbers.h"
 
-#define SCRIPT_AT (1L << 36)
-#define COMMAND_AT (2L << 36)
-#define REPLY_AT (3L << 36)
-#define STACK_AT (4L << 36)
-#define ROW_AT (5L << 36)
+#define FOLDER "/proc/self/fd/902" /* by FOLDER_FD */
 
 /* In loader.c's last page: the function that gets each trap before the guard does, or NULL. */
 typedef _Bool TrapHook(void *context);
-#define TRAP_HOOK (*(TrapHook **)0x3ff200)
+#define TRAP_HOOK (*(TrapHook **)(ANSWER_AT + 0x200))
 
 extern char *models_stack; /* stack.c */
 

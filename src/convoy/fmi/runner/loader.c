@@ -8,6 +8,9 @@
 
 #include "layout.h"
 
+#define TEXT(macro) QUOTED(macro)
+#define QUOTED(value) #value
+
 long call(long number, long, long, long, long, long, long);
 __asm__(".text\n"
         "call: mov %rdi,%rax; mov %rsi,%rdi; mov %rdx,%rsi; mov %rcx,%rdx; mov %r8,%r10; mov %r9,%r8\n"
@@ -18,7 +21,7 @@ __asm__(".text\n"
         /* SIGSEGV comes here first. It goes on, with every register as it was, to the models' handler if it may. */
         ".org _start+32\n"
         "      cmpq $13,200(%rdx); je on_trap\n" /* the context's trap number: general protection */
-        "      cmpq $0,0x3ff000; je ask_guard; jmp *0x3ff000\n"
+        "      cmpq $0," TEXT(ANSWER_ADDRESS) "; je ask_guard; jmp *" TEXT(ANSWER_ADDRESS) "\n"
         ".org _start+96\n"
         "      mov $15,%eax; syscall"); /* rt_sigreturn */
 
@@ -26,7 +29,7 @@ static long follow(long *line) { return call(line[0], line[1], line[2], line[3],
 
 /* The guard answers with some lines of a script. The instruction is then tried again. See faults.py. */
 void ask_guard(int signal, void *unused, long context) {
-    long *line = (long *)0x3ff040;
+    long *line = (long *)(ANSWER_AT + 64);
     for (long count = call(SYS_tuxcall, context, 0, 0, 0, 0, 0); count > 0; count--, line += 7) follow(line);
 }
 

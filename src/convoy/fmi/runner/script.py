@@ -9,12 +9,14 @@ from collections.abc import Mapping
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 
+from convoy.fmi import _native
 from convoy.fmi.runner import variables
-from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK
+from convoy.fmi.runner.calls import NUMBERS
 
 LOADER = Path(__file__).with_name("_loader" + EXTENSION_SUFFIXES[0])
 PAGE_BYTES = 4096
-CONTROL_FD, SCRIPT_FD, FOLDER_FD, PROGRAM_FD = range(900, 904)  # these are in layout.h too
+CONTROL_FD, SCRIPT_FD = _native.CONTROL_FD, _native.SCRIPT_FD
+FOLDER_FD, PROGRAM_FD = _native.FOLDER_FD, _native.PROGRAM_FD
 FIRST_FREE_FD = 3
 # A runner knows its folder by this name wherever that lies, so the paths in its memory hold on any host.
 FOLDER = f"/proc/self/fd/{FOLDER_FD}"
@@ -23,8 +25,8 @@ READ, WRITE, EXECUTE = 1, 2, 4
 
 # Addresses, all far from where the kernel puts mappings. No image holds what lies in the first two ranges.
 _LOADER = range(0x200000, 0x400000)
-_OWN = range(1 << 36, 7 << 36)  # see layout.h
-PROGRESS_AT = 6 << 36
+_OWN = range(_native.SCRIPT_AT, _native.OWN_END)
+PROGRESS_AT = _native.PROGRESS_AT
 _STACK_TOP, INTERPRETER_AT, HEAP_AT, _CEILING = 2 << 38, 3 << 38, 4 << 38, (1 << 47) - PAGE_BYTES
 TEXTS_END = _STACK_TOP - 8  # of those in the first stack. Their size lies there
 # The kernel fills the highest gap below a base that it draws by lot. All from here up is kept full, and that
@@ -57,7 +59,7 @@ def _words(*values: int) -> bytes:
 
 
 def line(name: str, *arguments: int) -> bytes:
-    return _words(NUMBERS[name], *arguments, *(0, 0, 0, 0, 0, OWN_CALL_MARK)[len(arguments) :])
+    return _words(NUMBERS[name], *arguments, *(0, 0, 0, 0, 0, _native.OWN_CALL_MARK)[len(arguments) :])
 
 
 class Script:

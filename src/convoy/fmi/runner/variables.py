@@ -5,12 +5,15 @@ In a runner's first stack, a mark comes before each variable. `getenv` changes i
 
 import re
 
+from convoy.fmi._native import VARIABLE_LEFT_OUT, VARIABLE_READ, VARIABLE_UNREAD
+
 # Some of these are read without `getenv`, so they count as read.
 OF_LIBC = re.compile(
     r"(LC|LD|MALLOC|GLIBC|GCONV|RES|RESOLV)_.*|LANG(UAGE)?|(LOC|NLS)PATH|TZ(DIR)?|DATEMSK|OUTPUT_CHARSET"
     r"|POSIXLY_CORRECT|HOSTALIASES|LOCALDOMAIN"
 )
-READ, _UNREAD, _LEFT_OUT = b"\1", b"\2", b"\3"  # as in libc_calls.c. No text that `strtok` cuts begins so
+# No text that `strtok` cuts begins with one of these.
+READ, _UNREAD, _LEFT_OUT = (bytes([mark]) for mark in (VARIABLE_READ, VARIABLE_UNREAD, VARIABLE_LEFT_OUT))
 
 
 def first_mark(name: str) -> bytes:

@@ -5,7 +5,6 @@ model has set itself is an answer like any other. What this misses, such as a pa
 one copy only, which the other two outvote. See journal/hosts-trouble.md.
 """
 
-import errno
 import mmap
 import os
 from contextlib import suppress
@@ -15,13 +14,8 @@ from convoy.fmi import _native
 from convoy.fmi.package.model import Model
 from convoy.fmi.sandbox import full_disks
 
-# These three are in trouble.c too.
-ERRORS = (
-    errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.ESTALE, errno.EUCLEAN, errno.EFBIG,
-    errno.EMFILE, errno.ENFILE, errno.ENOMEM,
-)  # fmt: skip
-_FIRST_SIGNAL = 48
-LOG_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_NOATIME  # the last has no effect, and marks the file
+ERRORS = tuple(_native.TROUBLE_ERRORS)  # each has a signal, in this order, by which an instance ends
+_FIRST_SIGNAL, LOG_FLAGS = _native.FIRST_TROUBLE_SIGNAL, _native.LOG_FLAGS
 
 
 def watch() -> None:
