@@ -67,15 +67,12 @@ def violations(seeds=3000, aim=lambda story: None, passed_over=TimeoutError):
     [
         (plants.no_fsync, "synced copies"),
         (plants.an_input_one_step_late, "took step"),
-        (plants.a_status_ends_before_it_is_saved, "not its saved end"),
         (plants.every_copy_is_decided_afresh, "answered in two ways"),
     ],
 )
 def test_a_planted_bug_is_caught(plant, words, monkeypatch):
     plant(monkeypatch)
-    # A page of rows shows this one too, and may be asked for first.
-    twin = " ends early, at " if plant is plants.a_status_ends_before_it_is_saved else None
-    assert words in next(text for text in violations() if not (twin and twin in text))
+    assert any(words in text for text in violations())
 
 
 def swapping_disks(story):
@@ -117,11 +114,8 @@ def test_a_proof_of_one_step_too_many_is_caught(is_planted, monkeypatch):
         one_loop(scouts=True).check_progress()
 
 
-@pytest.mark.parametrize("is_planted", [True, False])
-def test_rows_that_end_before_the_end_is_saved_are_caught(is_planted, monkeypatch):  # bug 3524
-    """The master sends nobody the end of the log, and a client asks it for the rows after the last."""
-    if is_planted:
-        plants.an_end_before_it_is_saved(monkeypatch)
+def with_an_unsaved_end():
+    """A story whose master has appended the end of a run's log, and sends it to nobody."""
     story, cut_off = one_loop(scouts=False), []
     for name, machine in story.brokers.items():
 
@@ -133,7 +127,24 @@ def test_rows_that_end_before_the_end_is_saved_are_caught(is_planted, monkeypatc
 
         machine.logs.append = append
     story.wait(lambda: cut_off, lambda: "the end being appended")
-    master, run = cut_off
+    return story, *cut_off
+
+
+@pytest.mark.parametrize("is_planted", [True, False])
+def test_a_status_that_ends_before_it_is_saved_is_caught(is_planted, monkeypatch):
+    if is_planted:
+        plants.a_status_ends_before_it_is_saved(monkeypatch)
+    story, master, run = with_an_unsaved_end()
+    check = story.checker.asking()
+    with pytest.raises(Violation, match="not its saved end") if is_planted else nullcontext():
+        check(*story.cluster.status([run], master))
+
+
+@pytest.mark.parametrize("is_planted", [True, False])
+def test_rows_that_end_before_the_end_is_saved_are_caught(is_planted, monkeypatch):  # bug 3524
+    if is_planted:
+        plants.an_end_before_it_is_saved(monkeypatch)
+    story, master, run = with_an_unsaved_end()
     first_step = story.checker.runs[run].saved_step + 1
     check = story.checker.reading(run, first_step)
     with pytest.raises(Violation, match="ends early") if is_planted else nullcontext():
