@@ -15,6 +15,7 @@ from support.lab import U, Y
 from support.supplier import free_ports
 from support.waiting import until
 
+from convoy.broker.recover import old_store
 from convoy.broker.recover.recovery import Recovery
 from convoy.broker.storage.sqlite_store import Disk
 from convoy.client.api import Client
@@ -200,6 +201,13 @@ def test_a_recovered_broker_takes_no_store_of_the_old_cluster(order, tmp_path):
 def test_a_source_that_is_none_is_refused(order, change, message):
     with pytest.raises(Refused, match=message):
         recovering.recover(order._replace(**change(order)))
+
+
+def test_stores_are_found_behind_links(order, tmp_path):
+    (links := tmp_path / "links").mkdir()
+    (links / "north").symlink_to(order.stores[0])
+    (links / "loop").symlink_to(links)
+    assert old_store.find(links) == [links / "north/logs.sqlite"]
 
 
 def test_a_store_of_a_later_release_is_refused(order):

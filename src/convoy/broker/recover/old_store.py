@@ -4,6 +4,7 @@ import fcntl
 import os
 import sqlite3
 import tempfile
+from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
 from shutil import copyfile
@@ -26,13 +27,19 @@ def find(source: Path) -> list[Path]:
     if not source.is_dir():
         raise Refused(f"{source}: there is no such folder or file")
 
-    def fail(error: OSError) -> None:
-        raise error
-
-    files = (Path(folder, name) for folder, _, names in os.walk(source, onerror=fail) for name in names)
-    if not (found := sorted(file for file in files if any(map(file.match, _NAMES)))):
+    if not (found := sorted(file for file in _files(source, set()) if any(map(file.match, _NAMES)))):
         raise Refused(f"{source}: holds no {_NAMES[0]}. If it is an archive, give it with --archive")
     return found
+
+
+def _files(folder: Path, seen: set[Path]) -> Iterator[Path]:
+    """It follows links, and raises where it cannot look, or a backup could be left out unnoticed."""
+    seen.add(folder.resolve())
+    for path in folder.iterdir():
+        if not path.is_dir():
+            yield path
+        elif path.resolve() not in seen and path.name != "lost+found":  # which only root may open
+            yield from _files(path, seen)
 
 
 class OldStore:

@@ -66,7 +66,7 @@ def gather(
             )
         sources.shelves += shelves
         _take(held, sources)
-        sources.notes.append(f"The archive of cluster {cluster} holds {len(held.batches):,} batches.")
+        sources.notes.append(f"Batches in the archive of cluster {cluster}: {len(held.batches):,}.")
         signs[f"the archive of cluster {cluster}"] = {cluster, *held.batches, *held.tombstones}
     if not mix:
         _require_related(signs)
@@ -76,7 +76,7 @@ def gather(
 def _notes(stores: Sequence[Store], histories: Sequence[History]) -> Iterator[str]:
     for history in histories:
         names = listed(store.name for store in history.stores)
-        yield f"The directory in {names} knows {len(history.batches):,} batches."
+        yield f"Batches known to {names}: {len(history.batches):,}."
     for store in stores:
         if not any(store in history.stores for history in histories):
             yield f"{store.name} has no directory that can be read."
