@@ -59,6 +59,8 @@ Only `tune`, MATLAB files, plain HTTP and the archive were never released. Fleet
 
 ## The time of the tests
 
+Since changed: see [steady tests](steady-tests.md).
+
 CI took 25 of its 30 minutes on 32 cores: 16.4 for `make test`, 3 for the heavy tests and 2.3 for the benchmarks' smoke test.
 
 - `make test` is about 9,000 s of tests. Some 350 tests of 5 s or more take most of that, nearly all on real fleets or in simulators. We took this from the creation times of their folders.

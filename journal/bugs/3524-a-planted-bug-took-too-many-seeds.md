@@ -1,5 +1,7 @@
 # 3524: The search for a planted bug ran out of time
 
+Since changed: its test is now [a scripted story](../steady-tests.md).
+
 **Who found it.** CI.
 
 **How it showed.** The test that plants an unsaved end timed out after 600 s.
