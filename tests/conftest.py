@@ -1,7 +1,6 @@
 """What tests of every package share: fixtures, and the `own_mounts` mark."""
 
 import gc
-import math
 import os
 import subprocess
 import sys
@@ -25,15 +24,9 @@ def lab(tmp_path):
 
 
 @pytest.fixture
-def late_second_copies(monkeypatch):
-    """Toy models seem costly. With this their groups count as cheap, and are repeated only at the end."""
-    monkeypatch.setattr("convoy.master.copies.repeats._EARLY_FROM_S", math.inf)
-
-
-@pytest.fixture
-def saving_at_once(monkeypatch):
-    """As where early second copies do not keep up, rows are saved before those have given them."""
-    monkeypatch.setattr("convoy.master.copies.trailing._PATIENCE_S", 0.0)
+def one_copy_at_a_time(monkeypatch):
+    """As where seats are short: no group has its second copy, and no row is saved, before the last step."""
+    monkeypatch.setattr("convoy.master.copies.seconds.Seconds._with_room", lambda *_: [])
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)

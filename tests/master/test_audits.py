@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 from support import toys
-from support.stepping import Worker, World, is_move_or_audit
+from support.stepping import Worker, World, is_replay
 
 from convoy.master.runlog import confirmed_step
 from convoy.wire.formats.records import Kind
@@ -20,7 +20,7 @@ class SlowToStart(Worker):
 
     def send(self, message):
         world = self.host.world
-        if is_move_or_audit(message):
+        if is_replay(message):
             self.ready_s = world.now_s + world.random.choice([0.0, 5.0, 30.0])
         self.ready_s = max(self.ready_s, world.now_s) + self.delay_s
         self.host.after(self.ready_s - world.now_s, self._attempt, self._receive, message)

@@ -8,8 +8,6 @@ from convoy.cli.base.status_view import headline, remark
 from convoy.fmi.run.group import ModelError
 from convoy.wire.formats.records import Kind
 
-pytestmark = pytest.mark.usefixtures("late_second_copies")
-
 SUPPLIERS = ["ash", "birch"]
 STEPS = 700
 

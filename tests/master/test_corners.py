@@ -80,7 +80,7 @@ def test_a_run_that_fits_the_seats_in_no_packing_says_so():
 def test_two_runs_that_each_hold_a_seat_that_the_other_lacks_both_finish():
     world, scenario = world_of(seats=1), toys.ring(SUPPLIERS, 200)
     logs = [world.submit(scenario, scouts=False) for _ in range(2)]
-    world.until(lambda: all(log.status().saved_step > 20 for log in logs))
+    world.until(lambda: all(log.status().computed_step > 20 for log in logs))
     host_of(world, logs[0], "u0").kill()
     host_of(world, logs[1], "u1").kill()
     world.until(lambda: all(log.last(Kind.END) for log in logs), limit_s=90)
@@ -151,7 +151,7 @@ def test_the_rows_of_a_drained_group_are_checked_while_the_rest_of_its_loop_scou
     world.until(lambda: log.status().saved_step >= 0)
     ahead, *lost = (host_of(world, log, unit) for unit in units)
     monkeypatch.setattr(log, "_save", lambda epoch, index: None)
-    world.until(lambda: log.records[-1][:2] == (Kind.ROWS, 40))
+    world.until(lambda: log.records[-1][:2] in ((Kind.ROWS, 40), (Kind.DRAFT_ROWS, 40)))
     monkeypatch.undo()
     del log.records[log.saved :]
     for host in lost:

@@ -12,7 +12,7 @@ from convoy.scenario.resolve.resolver import resolve
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.requests import GetJob
 
-pytestmark = pytest.mark.usefixtures("late_second_copies")
+pytestmark = pytest.mark.usefixtures("one_copy_at_a_time")
 
 
 def dealt(hosts, jobs):

@@ -7,8 +7,6 @@ from support.stepping import World
 from convoy.master.runlog import confirmed_step
 from convoy.wire.formats.records import Kind
 
-pytestmark = pytest.mark.usefixtures("late_second_copies")
-
 SUPPLIERS = ["ash", "birch"]
 SCENARIO = toys.ring(SUPPLIERS, 1200)
 ROWS = toys.lockstep(SCENARIO)

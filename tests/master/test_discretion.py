@@ -19,7 +19,7 @@ def exact_run(suppliers, wires):
     connections = tuple(Wire(*wire.split(">")) for wire in wires.split())
     scenario = replace(toys.ring(suppliers, 1000), connections=connections)
     plan = resolve(scenario, [toys.interface(name) for name in set(suppliers)])
-    return ExactRun(plan, None, -1, {})
+    return ExactRun(plan, None, -1, -1)
 
 
 def allowed(suppliers, wires):

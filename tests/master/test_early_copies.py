@@ -25,14 +25,12 @@ RING = toys.ring(["ash", "birch"], 450)  # a replay takes under 10 s
 def kind(request, monkeypatch):
     monkeypatch.setattr(Host, "has_images", request.param != "open")
     monkeypatch.setattr(Host, "is_pure", request.param == "pure")
-    monkeypatch.setattr(Host, "computes_once", False)
     return request.param
 
 
 @pytest.fixture
 def costly(monkeypatch):
     """A toy's block seems to take 20 ms, however many steps it has. With this, none counts as cheap."""
-    monkeypatch.setattr("convoy.master.copies.repeats._EARLY_FROM_S", 0.0)
 
 
 @pytest.fixture

@@ -12,6 +12,7 @@ from support import toys
 import convoy.master
 from convoy.fmi.run.scout_process import Window
 from convoy.master.copies.table import ACTIONS, Action, Event, Role
+from convoy.master.exact.marks import TWIN
 from convoy.master.exact.proof import Proof, Trial
 from convoy.master.exact.run import Diverged, ExactRun, Failure, Inconsistent
 from convoy.master.exact.sheet import Past
@@ -27,7 +28,7 @@ class Bench:
     def __init__(self, scenario):
         self.plan = plan = resolve(scenario, [toys.interface(name) for name in SUPPLIERS])
         self.truth = toys.lockstep(scenario)
-        self.exact = exact = ExactRun(plan, None, -1, {})
+        self.exact = exact = ExactRun(plan, None, -1, -1)
         self.toys = [toys.ToyGroup(group.spec, {}) for group in plan.groups]
         for round_ in range(toys.most_rounds(scenario) + 1):
             readings = [toy.read() for toy in self.toys]
@@ -38,18 +39,18 @@ class Bench:
             for index, toy in enumerate(self.toys):
                 toy.set(exact.sheet.inputs(index, 0, 1))
 
-    def step(self, marks, count, restored=False, claim=digest):
+    def step(self, marks, count, claim=digest):
         first = marks.real + 1
         inputs = self.exact.sheet.inputs(marks.index, first, count)
         _, rows = self.toys[marks.index].advance(inputs, count, 1e3)
-        self.exact.take(marks, count, rows, claim(first, inputs), restored)
+        self.exact.take(marks, count, rows, claim(first, inputs))
         self.exact.check(marks)
         self.exact.validate()
 
-    def lockstep(self, steps, restored=()):
+    def lockstep(self, steps):
         for _ in range(steps):
             for marks in self.exact.groups:
-                self.step(marks, 1, marks.index in restored)
+                self.step(marks, 1)
 
     def row(self, step):
         data = b"".join(rows.get(step, 1) for rows in self.exact.sheet.rows)
@@ -63,9 +64,7 @@ def test_released_rows_are_locksteps_whatever_the_blocks_and_the_guesses(seed):
     bench = Bench(toys.random_scenario(random, SUPPLIERS, 60))
     exact = bench.exact
     proofs = {stage: Proof(stage.groups, exact.sheet) for stage in exact.stages}
-    for marks in exact.groups:
-        exact.note_repeated(marks, 60)
-    while exact.outcome(exact.released()) is None:
+    while exact.storable_step() < 60:
         marks = random.choice(exact.groups)
         proof, room = proofs[marks.stage], min(marks.limit(), 60) - marks.real
         if room > 0 and random.random() < 0.5:
@@ -92,7 +91,7 @@ def test_a_row_from_other_inputs_is_never_released():
     bench.lockstep(3)
     with pytest.raises(Inconsistent):
         bench.step(first, 1, claim=lambda step, inputs: digest(step, inputs[::-1]))
-    assert exact.released() == 3
+    assert exact.storable_step() == 3
     exact.rewind(first.stage)
     exact.validate()
     assert first.real == 3
@@ -118,32 +117,47 @@ def test_a_replay_is_told_its_first_wrong_cell():
     assert (error.value.step, error.value.cell) == (4, first.group.spec.output_cells - 1)
 
 
-def test_rows_that_only_a_restored_copy_gave_are_not_released():
-    bench, exact, first = ring()
-    bench.lockstep(4)
-    bench.lockstep(6, restored=[0])
-    assert (exact.released(), exact.outcome(10)) == (4, None)
+def give(exact, line, step):
     for marks in exact.groups:
-        exact.note_repeated(marks, 10)
-    for step, outcome in (9, None), (10, "finished"):
-        exact.confirm(first, step)
-        for marks in exact.groups:
-            exact.check(marks)
-        assert (exact.released(), exact.outcome(10)) == (step, outcome)
+        exact.note_given(marks, line, step)
 
 
-def test_a_failure_stands_only_once_the_rows_before_it_are_confirmed_and_the_earliest_counts():
+def test_a_line_has_one_vote_and_a_twins_lets_no_run_finish():
     bench, exact, first = ring()
-    bench.lockstep(6, restored=[0])
+    bench.lockstep(10)
+    give(exact, 0, 10)
+    give(exact, 0, 10)
+    assert exact.agreed_step == -1
+    give(exact, 1, 4)
+    assert exact.agreed_step == 4
+    give(exact, TWIN, 10)
+    assert (exact.agreed_step, exact.outcome(10)) == (10, None)
+    exact.discount_twin(first)
+    assert exact.agreed_step == 4
+    give(exact, 2, 10)
+    assert (exact.agreed_step, exact.outcome(10)) == (10, "finished")
+
+
+def test_a_failure_stands_only_once_the_rows_that_it_read_are_agreed_and_the_earliest_counts():
+    bench, exact, first = ring()
+    bench.lockstep(6)
+    bench.step(first, 1)
+    give(exact, 0, 6)
+    give(exact, 1, 6)
+    exact.note_given(first, 0, 7)
     exact.fail(Failure(7, 1, "an error, perhaps from wrong inputs"))
     assert exact.outcome(6) is None
-    exact.confirm(first, 2)
-    exact.fail(Failure(3, 0, "a wrong snapshot"))
-    assert exact.outcome(6).sentence == "a wrong snapshot"
+    exact.note_given(first, 1, 7)
+    assert exact.outcome(6).step == 7
+    exact.fail(Failure(3, 0, "it does not repeat itself"))
+    assert exact.outcome(2).sentence == "it does not repeat itself"
 
 
 def test_only_the_exact_core_changes_a_mark():
-    root, marks = Path(convoy.master.__file__).parent, {"checked", "real", "proven", "confirmed", "released"}
+    root, marks = (
+        Path(convoy.master.__file__).parent,
+        {"checked", "real", "proven", "agreed", "repeated", "given", "released"},
+    )
     marks |= {"outer_limit", "end_step"}
     gc.collect()  # not inside `ast.parse`: bug 2922
     assert [
@@ -155,10 +169,9 @@ def test_only_the_exact_core_changes_a_mark():
     ] == []
 
 
-def test_every_role_has_an_action_for_every_event_and_only_other_rows_let_a_move_or_standby_end_a_run():
+def test_every_role_has_an_action_for_every_event_and_only_other_rows_let_a_move_end_a_run():
     assert set(ACTIONS) == {(role, event) for role in Role for event in Event}
-    harmless = {Action.DROP, Action.SHUN, Action.FOLLOW, Action.TAKE_OVER}
-    other_rows = {Event.STRAYED, Event.DIFFERED, Event.CONTRADICTED}
-    for role in Role.MOVING, Role.STANDBY:
-        assert {ACTIONS[role, event] for event in set(Event) - other_rows} <= harmless
-        assert all(ACTIONS[role, event] == ACTIONS[Role.WORKING, event] for event in other_rows)
+    harmless = {Action.DROP, Action.SHUN, Action.TAKE_OVER}
+    other_rows = {Event.DIFFERED, Event.CONTRADICTED}
+    assert {ACTIONS[Role.MOVING, event] for event in set(Event) - other_rows} <= harmless
+    assert all(ACTIONS[Role.MOVING, event] == ACTIONS[Role.WORKING, event] for event in other_rows)

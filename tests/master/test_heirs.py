@@ -9,7 +9,7 @@ from support.stepping import Host, World
 
 from convoy.master.placement.host import DEAD_S
 
-pytestmark = pytest.mark.usefixtures("late_second_copies")
+pytestmark = pytest.mark.usefixtures("one_copy_at_a_time")
 
 SUPPLIERS = ["ash", "birch"]
 STEPS = 3000
@@ -21,7 +21,7 @@ def started(runs=1, hosts=2, step=2000, **settings):
     world.supplier("birch", hosts, **settings)
     scenario = toys.ring(SUPPLIERS, STEPS)
     logs = [world.submit(scenario, scouts=False) for _ in range(runs)]
-    world.until(lambda: all(log.status().saved_step >= step for log in logs))
+    world.until(lambda: all(log.status().computed_step >= step for log in logs))
     return world, logs, world.hosts[logs[0].status().units["u1"].host]
 
 
@@ -109,7 +109,7 @@ def test_the_expected_recovery_counts_the_heirs_cores(hosts, runs):
         world.hosts[name].hang_up()
     world.run(6)  # so that every copy's outlook is of its last step
     own = [log.status() for log in logs if log.status().units["u1"].host == home.name]
-    replays_s = [0.02 * status.saved_step for status in own]
+    replays_s = [0.02 * status.computed_step for status in own]
     expected_s = max(status.units["u1"].expected_recovery_s for status in own)
     assert expected_s == pytest.approx(1.8 + max(sum(replays_s) / (hosts - 1), *replays_s), rel=0.1)
 

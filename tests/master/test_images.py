@@ -16,8 +16,6 @@ from convoy.host.owner.config import Policy
 from convoy.scenario.model.definition import Scenario, Unit
 from convoy.wire.formats.records import Kind
 
-pytestmark = pytest.mark.usefixtures("late_second_copies")
-
 
 @pytest.fixture(autouse=True, params=[True, False], ids=["pure", "contained"])
 def is_pure(request, monkeypatch):
@@ -125,7 +123,6 @@ def test_an_image_must_come_of_the_logs_inputs(story, monkeypatch, is_pure, is_f
 
 def trailed(monkeypatch, **settings):
     """A long run, at step 1,250 of 1,500."""
-    monkeypatch.setattr("convoy.master.copies.repeats._EARLY_FROM_S", 10.0)
     world = world_of(hosts=3, **settings)
     log = world.submit(LONG, scouts=False)
     world.until(lambda: log.status().saved_step >= 1250)

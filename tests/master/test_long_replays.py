@@ -6,8 +6,6 @@ from support import stepping, toys
 from convoy.master.copies.feeder import Feeder
 from convoy.wire.messages.stepping import Outputs
 
-pytestmark = pytest.mark.usefixtures("late_second_copies")
-
 SUPPLIERS = ["ash", "birch"]
 SCENARIO = toys.ring(SUPPLIERS, 700)
 

@@ -53,13 +53,12 @@ def test_no_message_to_a_new_copy_grows_with_the_rounds_of_the_exchange(monkeypa
 
 
 @pytest.mark.parametrize("fault", ["takeover", "restore"])
-def test_a_long_delays_history_is_loaded_in_slices(fault, monkeypatch):
+def test_a_long_delays_history_is_loaded_in_slices(fault, monkeypatch, one_copy_at_a_time):
     monkeypatch.setattr(sheet, "_SLICE_BYTES", 1000)
     monkeypatch.setattr("convoy.master.copies.feeder._PAST_BYTES", 1000)
-    monkeypatch.setattr("convoy.master.copies.repeats._EARLY_TRIES", 0)
     world, scenario = world_of(), wired(toys.ring(SUPPLIERS, 1500), Wire("u0.x", "u1.b", 900))
     log, rows, unpack = world.submit(scenario, scouts=False), Counter(), sheet._unpack
-    world.until(lambda: log.status().saved_step > 1200)
+    world.until(lambda: log.status().computed_step > 1200)
 
     def counted(data):
         rows[world.now_s, world.traffic.total()] += (block := unpack(data)).count
@@ -89,7 +88,7 @@ def test_a_long_stay_outside_a_stops_limit_is_read_back_in_slices(start, delay_s
     world, scenario = world_of(), wired(toys.ring(SUPPLIERS, 1500), Wire("u0.x", "u1.b", delay_steps))
     stop = Check(signal="u0.switch", min=2, start=start, longer_than=1400 - start)
     log = world.submit(msgspec.structs.replace(scenario, stops={"low": stop}), scouts=False)
-    world.until(lambda: log.status().saved_step > 1200)
+    world.until(lambda: log.status().computed_step > 1200)
     reads, read = Counter(), type(log).read
 
     def counted(self, kind, *arguments):

@@ -15,7 +15,7 @@ from convoy.master.placement.host import Host
 from convoy.master.placement.hosts import Hosts
 from convoy.wire.messages.hosting import Level, Load, Offer, Taker
 
-pytestmark = pytest.mark.usefixtures("late_second_copies")
+pytestmark = pytest.mark.usefixtures("one_copy_at_a_time")
 
 ENDLESS = 10**6
 

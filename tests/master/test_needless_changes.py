@@ -97,7 +97,7 @@ def test_a_later_wave_of_reruns_does_not_wait_afresh():
         world.until(partial(world.masters.repinned, log.job.id), limit_s)
 
 
-def test_a_takeover_rebuilds_no_unit_whose_own_step_has_failed(late_second_copies):
+def test_a_takeover_rebuilds_no_unit_whose_own_step_has_failed():
     for moment in range(10):
         world = World()
         for supplier in SUPPLIERS:

@@ -95,7 +95,7 @@ def solver_after(values, code, *wires):
     plan = resolve(
         replace(ring, connections=(*ring.connections, *wires)), [toys.interface(name) for name in SUPPLIERS]
     )
-    exact = ExactRun(plan, None, -1, {})
+    exact = ExactRun(plan, None, -1, -1)
     for marks, rows in zip(exact.groups, exact.sheet.rows, strict=True):
         rows.scatter(0, len(values), marks.signal_cells, array(code, values).tobytes())
     return layout.new_solver(exact.stages[0], exact.sheet), [len(values) - 1] * 3

@@ -37,7 +37,7 @@ def taken_over(plan):
     world = World()
     log = Log(world, Job("run", "batch", "korvath", plan, 0.0))
     rows = [bytes(8 * group.spec.output_cells) for group in plan.groups]
-    runlog.write_exchange(log, ExchangeRecord([Beginning([], row) for row in rows], True))
+    runlog.write_exchange(log, ExchangeRecord([Beginning([], row) for row in rows], True), 0)
     world.run(1)
     world.masters.lead(log.job, 1, log, world.now_s)
     world.run(1)
@@ -46,7 +46,7 @@ def taken_over(plan):
 
 def test_an_empty_array_inside_a_group_is_no_signal():
     plan = plan_with_arrays(0, ["ash", "ash", "birch"], "u0.y>u1.u u1.y>u2.u u2.y>u0.u u1.ys>u0.us")
-    exact = ExactRun(plan, None, -1, {})
+    exact = ExactRun(plan, None, -1, -1)
     assert len(layout.new_solver(exact.stages[0], exact.sheet).seen()) == 3
 
 
@@ -67,10 +67,10 @@ def test_an_exchange_larger_than_a_record_is_saved_after_the_parts_of_one_that_w
         Log(world, Job("run", "", "", None, 0.0)),
         ExchangeRecord([Beginning([row] * 5, b"")], True),
     )
-    runlog.write_exchange(log, ExchangeRecord([Beginning([row[::-1]], b"")], False))
+    runlog.write_exchange(log, ExchangeRecord([Beginning([row[::-1]], b"")], False), 0)
     del log.records[2:]
     log.saved = 2
-    runlog.write_exchange(log, exchange)
+    runlog.write_exchange(log, exchange, 0)
     log.saved = len(log.records)
     assert max(len(data) for *_, data in log.records) <= MAX_RECORD_BYTES
     assert runlog.read_exchange(log, log.last(Kind.EXCHANGE)[1]) == exchange

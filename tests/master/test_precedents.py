@@ -24,7 +24,7 @@ def plan_of(*wires, units=None):
 
 
 def begun(earlier, plan):
-    exact = ExactRun(plan, None, -1, {})
+    exact = ExactRun(plan, None, -1, -1)
     loop = precedent.Precedent(max(exact.stages, key=lambda stage: len(stage.groups)), plan, exact.sheet)
     loop.begin(earlier)
     return loop

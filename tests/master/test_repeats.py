@@ -10,7 +10,6 @@ from support.stepping import Worker, World
 from convoy.host.base.worker_messages import Create
 from convoy.host.copy import HostedCopy
 from convoy.host.owner.config import Policy
-from convoy.master.copies import repeats
 from convoy.scenario.model.definition import Unit, Wire
 from convoy.wire.formats.records import Kind
 
@@ -86,7 +85,6 @@ def test_an_audit_and_its_restored_copy_take_each_step_a_second_apart(  # bug 71
     def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
         return advance(group, inputs, min(count, 50), *more)
 
-    monkeypatch.setattr(repeats, "_EARLY_FROM_S", 0.0)
     if len(suppliers) == 1:  # or it would take all its steps before any is saved, and die too late
         monkeypatch.setattr(toys.ToyGroup, "advance", advance)
     world, scenario = timed_world(), toys.ring(suppliers, steps, delay_steps)
@@ -308,16 +306,6 @@ def broken(group):
     return group
 
 
-def test_the_log_is_read_once_for_all_the_groups(monkeypatch, late_second_copies):
-    monkeypatch.setattr("convoy.master.copies.repeats._WINDOW_BYTES", 1000)
-    world = world_of()
-    log, marks = world.submit(SHORT, scouts=False), []
-    read = log.read
-    log.read = lambda kind, mark, limit: marks.append(mark) or read(kind, mark, limit)
-    world.finish()
-    assert len(marks) == len(set(marks)) > 1
-
-
 def using_the_system(world):
     for host in world.hosts.values():
         host.interface = replace(host.interface, own_process=True)
@@ -361,33 +349,6 @@ def test_early_copies_give_up_their_licences_before_another_units_error_is_belie
         "finished",
         toys.lockstep(scenario),
     )
-
-
-def test_second_copies_that_start_one_by_one_never_hold_several_windows_of_whole_rows(monkeypatch):
-    monkeypatch.setattr(repeats, "_WINDOW_BYTES", 200)
-    monkeypatch.setattr(repeats, "_EARLY_FROM_S", 1e9)
-    world, most = World(), 0
-    for number in range(4):
-        world.supplier(f"s{number}", hosts=1)
-    log = world.submit(toys.ring([f"s{number}" for number in range(4)], 300), scouts=False)
-    slots = world.masters._runs[log.job.id].roster.slots
-    world.until(lambda: log.status().saved_step > 200)
-    for number, host in enumerate(world.hosts.values()):
-        host.worker_type = type("Slow", (host.worker_type,), {"send": late_first(2.5 * number)})
-    while not log.last(Kind.END):
-        world.run(0.05)
-        pasts = {slot.second.stream.past for slot in slots if slot.second}
-        most = max(most, sum(isinstance(past, repeats._Cohort) for past in pasts))
-    assert (log.status().state, most) == ("finished", 1)
-
-
-def late_first(delay_s):
-    """A worker's `send` that makes it start so late."""
-
-    def send(worker, message):
-        worker.host.after(delay_s * isinstance(message, Create), Worker.send, worker, message)
-
-    return send
 
 
 @pytest.mark.parametrize("is_saved", [True, False])

@@ -14,8 +14,6 @@ from convoy.master.runlog import PlacesRecord, confirmed_step
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages.status import RunStatus
 
-pytestmark = pytest.mark.usefixtures("late_second_copies")
-
 SUPPLIERS = ["ash", "birch"]
 STEPS = 700
 RING = toys.ring(SUPPLIERS, STEPS)

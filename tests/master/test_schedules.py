@@ -66,11 +66,11 @@ def test_a_block_that_can_never_be_checked_is_redone_if_a_later_stage_needs_its_
     ring = toys.ring(SUPPLIERS[:2], 10)
     units = ring.units | {"reader": Unit("cedar/toy"), "failing": Unit("cedar/toy")}
     wires = (*ring.connections, Wire("u0.x", "reader.a", delay_steps))
-    exact = ExactRun(resolve(replace(ring, units=units, connections=wires), MODELS), None, -1, {})
+    exact = ExactRun(resolve(replace(ring, units=units, connections=wires), MODELS), None, -1, -1)
     for marks in exact.groups:
         exact.take_first_row(marks, bytes(16))
     exact.note_saved(0)
-    exact.take(exact.groups[0], 5, bytes(5 * 16), 0, restored=False)  # as an earlier master fed it
+    exact.take(exact.groups[0], 5, bytes(5 * 16), 0)  # as an earlier master fed it
     exact.fail(Failure(1, 3, "it failed"))
     assert exact.overshoots(exact.stages[0]) == (delay_steps == 0)
 

@@ -199,7 +199,7 @@ def test_rounds_do_not_wait_for_a_costly_group(short_windows, monkeypatch):
 
 
 def test_a_loop_whose_scouts_wait_for_cores_takes_its_real_steps_about_once_a_second(
-    short_windows, late_second_copies, monkeypatch
+    short_windows, one_copy_at_a_time, monkeypatch
 ):
     world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 1000)
     delay_scouts(monkeypatch, world, world.hosts.values(), 0.15)
@@ -247,11 +247,9 @@ def test_scouts_that_are_always_late_hold_up_no_real_step(short_windows, monkeyp
     assert log.rows() == toys.lockstep(scenario)[: len(log.rows())]
 
 
-@pytest.mark.parametrize("way", ["saving_at_once", "late_second_copies"])
-def test_a_late_answer_proves_rows_though_its_first_steps_are_saved_by_then(
-    short_windows, monkeypatch, request, way
+def test_a_late_answer_proves_rows_though_its_first_steps_are_stored_by_then(
+    short_windows, monkeypatch, one_copy_at_a_time
 ):
-    request.getfixturevalue(way)
     world = world_of([0.06] * 4)
     log = world.submit(toys.ring(SUPPLIERS, 10**6))
     world.run(3)
@@ -260,7 +258,7 @@ def test_a_late_answer_proves_rows_though_its_first_steps_are_saved_by_then(
     leads, after = [], Trial.after
 
     def noting(trial, step):
-        leads.append(trial.first_step <= log.status().saved_step < step)
+        leads.append(trial.first_step <= world.masters._runs[log.job.id].exact.stored_step < step)
         return after(trial, step)
 
     monkeypatch.setattr(Trial, "after", noting)
@@ -281,7 +279,7 @@ def test_an_answer_from_before_the_scouts_were_recalled_is_not_taken_for_a_later
     assert log.rows() == toys.lockstep(scenario) and not log.status().recoveries
 
 
-def test_a_new_master_takes_a_plain_step_before_it_sends_out_scouts(short_windows, late_second_copies):
+def test_a_new_master_takes_a_plain_step_before_it_sends_out_scouts(short_windows):
     world = world_of([0.06] * 4)
     log = world.submit(toys.ring(SUPPLIERS, 10**6))
     world.run(3)

@@ -109,7 +109,7 @@ def test_a_run_that_was_accepted_under_a_higher_quota_holds_up_no_other():
 def test_a_dead_hosts_seat_goes_to_its_run_and_not_to_one_that_waits():
     world, scenario = world_of(seats=1), toys.ring(["ash", "birch"], 300)
     first, second = (world.submit(scenario, scouts=False) for _ in range(2))
-    world.until(lambda: first.status().saved_step > 20)
+    world.until(lambda: first.status().computed_step > 20)
     world.hosts[first.status().units["u0"].host].kill()
     world.until(lambda: first.status().recoveries, limit_s=7)
     assert states([first, second]) == ["running", "queued"]
@@ -120,7 +120,7 @@ def test_a_dead_hosts_seat_goes_to_its_run_and_not_to_one_that_waits():
 def test_seats_stay_taken_while_their_supplier_is_cut_off_and_its_hosts_return_one_by_one():
     world, scenario = world_of(hosts=2, seats=1), toys.ring(["ash", "birch"], 300)
     first, _ = (world.submit(scenario, scouts=False) for _ in range(2))
-    world.until(lambda: first.status().saved_step > 20)
+    world.until(lambda: first.status().computed_step > 20)
     hosts = [host for host in world.hosts.values() if host.name.startswith("ash")]
     for host in hosts:
         host.cut = True
@@ -313,7 +313,7 @@ def test_a_unit_that_has_run_ahead_keeps_its_seat_when_its_host_dies(comes_back)
     world.run(2)
     scenario.units["ahead"] = Unit("ash/toy")
     first, later = (world.submit(scenario, scouts=False) for _ in range(2))
-    world.until(lambda: first.status().saved_step > 50)
+    world.until(lambda: first.status().computed_step > 50)
     (host := world.hosts[first.status().units["ahead"].host]).kill()
     if comes_back:
         host.start()
@@ -321,14 +321,14 @@ def test_a_unit_that_has_run_ahead_keeps_its_seat_when_its_host_dies(comes_back)
     assert states([first, later]) == ["running", "queued"]
     world.fail_over()
     world.until(lambda: first.status().state == "finished")
-    assert later.status().saved_step < 50 and first.rows() == toys.lockstep(scenario)
+    assert later.status().computed_step < 50 and first.rows() == toys.lockstep(scenario)
 
 
 @pytest.mark.xfail(strict=True, reason="bug 109: a host that is cut off keeps its instances")
 def test_a_host_that_is_cut_off_has_no_instance_over_the_limit():
     world = world_of(hosts=2, seats=1)
     log = world.submit(toys.ring(["ash", "birch"], 300), scouts=False)
-    world.until(lambda: log.status().saved_step > 20)
+    world.until(lambda: log.status().computed_step > 20)
     host = world.hosts[log.status().units["u0"].host]
     host.cut = True
     host.hang_up()
@@ -339,7 +339,7 @@ def test_a_host_that_is_cut_off_has_no_instance_over_the_limit():
 def test_a_run_gives_up_its_seat_to_the_probe_that_its_second_computation_waits_for():
     world, scenario = world_of(hosts=1, seats=1), toys.ring(["ash", "birch"], 100)
     log, host = world.submit(scenario, scouts=False), world.hosts["ash-0"]
-    world.until(lambda: log.status().saved_step > 20)
+    world.until(lambda: log.status().computed_step > 20)
     host.offers = list  # as after a library's update
     host.agent.offer()
     world.until(lambda: not host.agent.copies, 60)
@@ -392,7 +392,7 @@ def test_a_run_keeps_its_seat_through_a_fault_just_before_its_second_computation
     host.goodbye_s = 1.0
     world.run(4)
     first, later = (world.submit(toys.ring(["ash", "birch"], steps), scouts=False) for steps in (30, 1000))
-    world.until(lambda: first.status().saved_step == 30 and not host.agent.copies)
+    world.until(lambda: first.status().computed_step == 30 and not host.agent.copies)
     if fault == "link":
         host.hang_up()
     else:
@@ -405,7 +405,7 @@ def test_a_run_keeps_its_seat_through_a_fault_just_before_its_second_computation
         first.epoch += 1
         world.masters.lead(first.job, first.epoch, first, world.now_s)
     world.until(lambda: first.status().state == "finished", limit_s=10)
-    assert later.status().saved_step < 30
+    assert later.status().computed_step < 30
     world.finish()
 
 
@@ -413,7 +413,7 @@ def test_a_run_keeps_its_seat_for_a_minute_without_a_master_and_loses_it_once_it
     world = world_of(hosts=1, seats=1)
     world.hosts["ash-0"].goodbye_s = 1.0
     first, later = (world.submit(toys.ring(["ash", "birch"], 30), scouts=False) for _ in range(2))
-    world.until(lambda: first.status().saved_step == 30 and not world.hosts["ash-0"].agent.copies)
+    world.until(lambda: first.status().computed_step == 30 and not world.hosts["ash-0"].agent.copies)
     world.masters.depose(first.job.id, world.now_s)
     world.run(55)
     assert states([later]) == ["queued"]
@@ -426,12 +426,12 @@ def test_a_run_keeps_its_seat_for_a_minute_without_a_master_and_loses_it_once_it
 def test_a_seat_is_not_kept_for_ever_for_a_run_that_has_no_master(limit):  # bug 1282
     world, scenario = limited(limit, {}), toys.ring(["ash", "birch"], 100)
     first = world.submit(scenario, scouts=False)
-    world.until(lambda: first.status().saved_step > 10)
+    world.until(lambda: first.status().computed_step > 10)
     world.masters.depose(first.job.id, world.now_s)
     world.run(100)
     assert world.hosts["ash-1"].agent.copies and first.job.id in world.seats, "nobody waits"
     later = world.submit(scenario, scouts=False)
-    world.until(lambda: later.status().saved_step > 10, limit_s=10)
+    world.until(lambda: later.status().computed_step > 10, limit_s=10)
     world.masters.lead(first.job, first.epoch + 1, first, world.now_s)
     world.finish()
     assert first.rows() == later.rows() == toys.lockstep(scenario)
@@ -456,7 +456,7 @@ def test_hosts_learn_a_companys_share(is_late):  # bug 1600
     world = limited(LIMITS[0], {})
     run = world.submit(toys.ring(["ash", "birch"], 20000), scouts=False)
     if is_late:
-        world.until(lambda: run.status().saved_step > 10)
+        world.until(lambda: run.status().computed_step > 10)
     world.masters.shares[run.job.customer] = 3.0
     world.run(15)
     assert {each.place.share for each in world.hosts["birch-1"].agent.copies.values()} == {3.0}
@@ -466,7 +466,7 @@ def test_hosts_learn_a_companys_share(is_late):  # bug 1600
 def test_a_run_that_is_long_stalled_gives_its_seats_to_one_that_waits_and_is_next_in_line(limit):
     world, scenario = limited(limit, {}), toys.ring(["ash", "birch"], 200)
     first = world.submit(scenario, scouts=False)
-    world.until(lambda: first.status().saved_step > 20)
+    world.until(lambda: first.status().computed_step > 20)
     world.hosts["birch-1"].kill()
     world.run(200)
     assert world.hosts["ash-1"].agent.copies, "nobody waits"
@@ -480,7 +480,7 @@ def test_a_run_that_is_long_stalled_gives_its_seats_to_one_that_waits_and_is_nex
 def test_a_run_that_gave_up_its_seats_is_next_as_soon_as_its_supplier_is_back():  # bug 2600
     world = limited(LIMITS[0], {})
     first = world.submit(toys.ring(["ash", "birch"], 200), scouts=False)
-    world.until(lambda: first.status().saved_step > 20)
+    world.until(lambda: first.status().computed_step > 20)
     world.hosts["birch-1"].kill()
     short, long = (world.submit(toys.ring(["ash", "cedar"], steps), scouts=False) for steps in (300, 100_000))
     world.until(lambda: states([short]) == ["running"])
@@ -700,7 +700,7 @@ def test_a_second_computation_keeps_its_seat_through_one_trouble(limit, hosts, g
         world.supplier("birch")
         world.run(4 + phase_s)
         first, later = (world.submit(toys.ring(["ash", "birch"], n), scouts=False) for n in (30, 1000))
-        world.until(lambda first=first: first.status().saved_step > 0)
+        world.until(lambda first=first: first.status().computed_step > 0)
         troubles = [ModelError("u0", 0, "error", "no licence")]
 
         def make_group(host, spec, troubles=troubles):
@@ -713,7 +713,7 @@ def test_a_second_computation_keeps_its_seat_through_one_trouble(limit, hosts, g
             host = world.hosts[f"ash-{number + 1}"]
             host.make_group, host.goodbye_s = partial(make_group, host), goodbye_s
         world.until(lambda first=first: first.status().state == "finished", limit_s=20)
-        assert not troubles and later.status().saved_step < 30
+        assert not troubles and later.status().computed_step < 30
 
 
 def probe_beside_a_dead_host(hosts, offered):
@@ -723,7 +723,7 @@ def probe_beside_a_dead_host(hosts, offered):
     world.supplier("birch")
     world.run(8)
     first, later = (world.submit(toys.ring(["ash", "birch"], 100_000), scouts=False) for _ in "12")
-    world.until(lambda: first.status().saved_step > 0)
+    world.until(lambda: first.status().computed_step > 0)
     of_ash = (host for name, host in world.hosts.items() if name.startswith("ash"))
     dead, left, *_ = sorted(of_ash, key=lambda host: not host.agent.copies)
     (hosted,), (offer,) = dead.agent.copies.values(), left.offers()
@@ -770,7 +770,7 @@ def test_a_probe_keeps_no_seat_from_a_recovery_on_a_third_host():  # bug 567
 def test_a_lost_workers_seat_is_kept_until_its_master_asks(exit_code):  # bug 651
     world, scenario = limited({}, SEAT), toys.ring(["birch", "cedar"], 100)
     first = world.submit(scenario, scouts=False)
-    world.until(lambda: first.status().saved_step > 0)
+    world.until(lambda: first.status().computed_step > 0)
     host = world.hosts[first.status().units["u0"].host]
     later = world.submit(toys.ring(["birch", "cedar"], 100_000), scouts=False)
     world.run(1)
@@ -787,7 +787,7 @@ def test_a_lost_workers_seat_is_kept_until_its_master_asks(exit_code):  # bug 65
 def test_a_worker_that_is_killed_again_and_again_keeps_no_other_seat():  # bug 654
     world = limited({}, {"seats": 2})
     first = world.submit(toys.ring(["birch", "cedar"], 100_000), scouts=False)
-    world.until(lambda: first.status().saved_step > 0)
+    world.until(lambda: first.status().computed_step > 0)
     host = world.hosts[first.status().units["u0"].host]
     for kills in range(8):
         for hosted in [each for each in host.agent.copies.values() if each.place.run == first.status().id]:
@@ -806,7 +806,7 @@ def test_a_host_that_was_cut_off_keeps_its_own_seat_for_the_run_that_had_it(cut_
     world.submit(long, scouts=False)
     world.run(2)
     first = world.submit(scenario, scouts=False)
-    world.until(lambda: first.status().saved_step > 0)
+    world.until(lambda: first.status().computed_step > 0)
     host, later = world.hosts[first.status().units["u0"].host], world.submit(long, scouts=False)
     if in_second:
         world.until(lambda: any(hosted.place.second for hosted in host.agent.copies.values()))

@@ -9,8 +9,6 @@ from support.stepping import Host, Worker, World
 from convoy.host.owner.config import Policy
 from convoy.master.placement.host import DEAD_S
 
-pytestmark = pytest.mark.usefixtures("late_second_copies")
-
 SUPPLIERS = ["ash", "birch"]
 STEPS = 1200
 

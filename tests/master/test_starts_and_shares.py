@@ -47,7 +47,7 @@ def test_a_large_batch_or_many_short_runs_keep_a_level_few_under_way(monkeypatch
     before_s = host.cores.busy_s
     for _ in range(25):
         world.run(1)
-        copies.append(len(host.agent.copies))
+        copies.append(len({each.place.run for each in host.agent.copies.values()}))
     assert max(copies) < 2 * min(copies) < 50 and host.cores.busy_s - before_s > 0.85 * 25
     assert world.logs[0].rows() == toys.lockstep(scenario) and world.logs[-1].status().state == "queued"
 

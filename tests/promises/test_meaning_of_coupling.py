@@ -42,7 +42,7 @@ def by_groups(plan, lab, random):
     def made(spec):
         return Group(spec, [lab.models[unit.model] for unit in spec.units], lab.folder)
 
-    exact, rounds = ExactRun(plan, None, -1, {}), Rounds(plan, Treatments())
+    exact, rounds = ExactRun(plan, None, -1, -1), Rounds(plan, Treatments())
     groups, sheet = [made(group.spec) for group in plan.groups], exact.sheet
     while (readings := [group.read() for group in groups]) and rounds.go_on(any(new for _, new in readings)):
         for marks in exact.groups:

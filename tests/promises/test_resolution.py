@@ -93,7 +93,7 @@ def test_a_guess_is_extrapolated_before_it_is_rounded():
         replace(group, sources=tuple(replace(each, resolution=1.0, offset=0.04) for each in group.sources))
         for group in plan.groups
     ]
-    exact = ExactRun(replace(plan, groups=tuple(groups)), None, -1, {})
+    exact = ExactRun(replace(plan, groups=tuple(groups)), None, -1, -1)
     for marks, rows in zip(exact.groups, exact.sheet.rows, strict=True):
         rows.scatter(0, 100, marks.signal_cells, struct.pack("<100d", *(k * 0.3 for k in range(100))))
     solver = layout.new_solver(exact.stages[0], exact.sheet)

@@ -97,9 +97,13 @@ def every_copy_is_decided_afresh(patch):
     patch.setattr(Tickets, "decide", afresh)
 
 
-def unconfirmed_rows_are_released(monkeypatch):
-    take = ExactRun.take
-    monkeypatch.setattr(ExactRun, "take", lambda *arguments: take(*arguments[:-1], restored=False))
+def a_restored_copy_gives_new_rows(monkeypatch):
+    monkeypatch.setattr("convoy.master.copies.copy.Copy.is_unbroken", True)
+    monkeypatch.setattr("convoy.master.run.Run._note_impure", lambda run, copy: False)
+
+
+def one_copy_is_enough(monkeypatch):
+    monkeypatch.setattr(ExactRun, "agreed_step", property(lambda run: run.ready_step))
 
 
 def no_digest_check(patch):

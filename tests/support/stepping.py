@@ -10,7 +10,6 @@ from random import Random
 import msgspec
 from support import toys
 
-from convoy.fmi.package.model import Access
 from convoy.fmi.run.progress import Progress
 from convoy.fmi.runner.guard import Uncontained
 from convoy.host.agent import TICK_S, Agent
@@ -65,8 +64,8 @@ class Log:
         )
 
 
-def is_move_or_audit(message):
-    """Or any other replay from step 0 of a group that has snapshots."""
+def is_replay(message):
+    """Whether it creates a move, or any other replay from step 0 of a group that has snapshots."""
     start = isinstance(message, Create) and message.start
     return start and (start.moving or (start.beginning and start.snapshots and not start.snapshot_step))
 
@@ -80,7 +79,7 @@ class Worker:
         self.stepper, self.stuck, self.answers, self.cpu = None, None, [], itertools.count(0, 0.02)
 
     def send(self, message):
-        if is_move_or_audit(message):
+        if is_replay(message):
             self.slow_until_step = message.start.held_step
         now_s, delay_s = self.host.world.now_s, self.delay_s
         if self.host.successor_delay_s and self.slow_until_step >= 0:
@@ -160,9 +159,9 @@ class Host:
     """The agent's shell, and its library."""
 
     worker_type = Worker
-    has_images = is_pure = computes_once = False
-    likeness = 1
-    successor_delay_s = 0.0  # more for each message to a move or an audit, until it has caught up
+    has_images = is_pure = reaches_out = False
+    is_open = False  # as its master sees it: its copies are then kept apart in time
+    successor_delay_s = 0.0  # more for each message to a replay, until it has caught up
     goodbye_s = 0.0  # that a worker's models take to end
     slice_s = 0.002  # the time that a worker takes between two slices of a block
 
@@ -279,7 +278,8 @@ class Host:
                 shared_seats=shared,
                 start="plain",
                 limits=Limits(self.config.defaults.seats, self.config.defaults.instances, self.seats),
-                likeness=self.is_pure * self.computes_once * self.likeness,
+                is_contained=not self.is_open,
+                reaches_out=self.reaches_out,
             )
         ]
 
@@ -293,7 +293,7 @@ class Host:
         return (self.interface.name,) if self.interface.customers == () else ()
 
     def model(self, name, sha256, customer=None):
-        return toys.ToyModel(self.has_images, self.is_pure, Access(compute_once=self.computes_once))
+        return toys.ToyModel(self.has_images, self.is_pure)
 
     def hang_timeout_s(self, name):
         return 3.0
@@ -346,6 +346,7 @@ class World:
 
     def submit(self, scenario, interfaces=None, **settings):
         plan = resolve(scenario, interfaces or [host.interface for host in self.hosts.values()])
+        plan = msgspec.structs.replace(plan, date=0)
         log = Log(self, Job(f"run{len(self.logs)}", "batch", "korvath", plan, self.now_s, **settings))
         self.logs.append(log)
         self.masters.lead(log.job, log.epoch, log, self.now_s)

@@ -218,7 +218,6 @@ class ToyGroup:
     has_ended = has_images = False
     input_sum = 0
     purity_problem = "it is open"
-    memory_note = None
 
     def __init__(self, spec, files, flaw=lambda what, step: False):
         self.spec, self.files, self.flaw = spec, files, flaw
@@ -320,16 +319,13 @@ class ToyGroup:
 
     def save(self, path):
         self.files[path] = pickle.dumps(
-            (self.toys, self.rows, self.step, self.input_sum, self.memory_note, self.purity_problem)
+            (self.toys, self.rows, self.step, self.input_sum, self.purity_problem)
         )
         return len(self.files[path])
 
-    def memory_sum(self):
-        return hash(tuple(toy.x for toy in self.toys)) % 2**63 + self.flaw("memory", self.step)
-
     def restore(self, path):
         saved = pickle.loads(self.files[path])
-        self.toys, self.rows, self.step, self.input_sum, self.memory_note, problem = saved
+        self.toys, self.rows, self.step, self.input_sum, problem = saved
         self.purity_problem = self.purity_problem or problem
         self.toys[0].x += 10**12 * self.flaw("restore", self.step)
 

@@ -15,8 +15,7 @@ from convoy.host.links.receipts import KeptReceipts
 from convoy.host.load.shared_replay_cost import SharedReplays
 from convoy.host.models.library import Library
 from convoy.host.owner.config import HostConfig, chosen
-from convoy.host.snapshots import sample
-from convoy.host.snapshots.schedule import take_due
+from convoy.host.snapshots.schedule import series_of, take_due
 from convoy.scenario.model.interface import SCOUT_DIFFERS, SCOUTS_LOST
 from convoy.wire.messages.access_policy import Statement
 from convoy.wire.messages.hosting import MOST_STUCK, Brokers, Elsewhere, Load, Offer, Pulse, Stuck
@@ -122,7 +121,7 @@ class Agent(Hosting):
             # A group that has become open may have left images.
             if loses_images := hosted.fits_runner and any(each.images is False for each in policies):
                 self._forget(place.run, place.group)
-                hosted.snapshotting.forget()
+                self.shell.forget(hosted.snapshotting.series, hosted.place.group)
             refusal = self.library.refusal(place.customer, place.spec, Counter(), has_started=True)
             if loses_images or refusal or self._is_outdated(hosted, before):
                 self.evict(hosted)
@@ -149,8 +148,8 @@ class Agent(Hosting):
         )
 
     def _forget(self, run: str, group: int) -> None:
-        for series in run, sample.series_of(run):
-            self.shell.forget(series, group)
+        for line in 0, 1:  # any later one is left to the sweep for orphans
+            self.shell.forget(series_of(run, line), group)
 
     def connected(self, broker: str) -> None:
         self.disconnected(broker)
@@ -245,9 +244,8 @@ class Agent(Hosting):
         masterless = [hosted.place for hosted in self.copies.values() if not hosted.master]
         for copy in self.seats.abandoned(masterless, self.places.seatless, min(elapsed_s, 2 * TICK_S)):
             self.evict(self.copies[copy])
-        replays = SharedReplays(
-            (hosted.snapshotting.cost.replay_s for hosted in self._firsts()), self._heir_cores
-        )
+        replay_times_s = (hosted.snapshotting.cost.replay_s for hosted in self.copies.values())
+        replays = SharedReplays(replay_times_s, self._heir_cores)
         for hosted in list(self.copies.values()):
             self._note_deposit(hosted)
             # Time that this host spent paused does not count against a model.
@@ -281,9 +279,6 @@ class Agent(Hosting):
                 self._report(broker)
             if strays:
                 self.shell.send(broker, Strays(strays))
-
-    def _firsts(self) -> list[HostedCopy]:
-        return [hosted for hosted in self.copies.values() if not hosted.burden.second]
 
     def _shed(self, elapsed_s: float, replays: SharedReplays) -> None:
         copies = {hosted.burden: hosted for hosted in self.copies.values()}

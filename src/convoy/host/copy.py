@@ -24,7 +24,6 @@ from convoy.host.base.worker_messages import (
     Initialised,
     Opened,
     Restore,
-    Sampled,
     Saved,
     ToWorker,
     WarningText,
@@ -35,13 +34,13 @@ from convoy.host.load.shared_replay_cost import SharedReplays
 from convoy.host.models.library import Library
 from convoy.host.owner.config import HostConfig
 from convoy.host.snapshots.late_restore import LateRestore
-from convoy.host.snapshots.sample import Sample
 from convoy.host.snapshots.schedule import Snapshotting
 from convoy.host.workers.init_transcript import Transcript
 from convoy.host.workers.pending_replies import PendingReplies
 from convoy.host.workers.stuck_worker import StuckWatch
 from convoy.scenario.model.interface import SCOUT_DIFFERS, USES_THE_SYSTEM
 from convoy.scenario.model.plan import GroupSpec, UnitSpec
+from convoy.wire.formats import warned_steps
 from convoy.wire.messages.hosting import Message, Stuck
 from convoy.wire.messages.stepping import (
     Attach,
@@ -126,14 +125,13 @@ class HostedCopy:
         self._gate = Gate(agent.turns, place, lambda message: self._worker.send(message))
         self._pending = PendingReplies(agent.meter)
         self.stuck_watch = StuckWatch(self._worker)
-        self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask, start.held_step)
-        if place.second:
-            self.snapshotting.keep_apart(start.line if self.has_images else None)
+        self.snapshotting = Snapshotting(
+            place, shell, config, self.has_snapshots, self._ask, start.held_step, start.line
+        )
         self._held: list[ToWorker] | None = None  # while its snapshot is fetched
-        self._paused: list[_FromMaster] | None = None  # what has come while its host awaits closings
         if self.has_images:  # no later one could be checked against the log
             checked_step = start.input_sum[0] if start.input_sum else 0
-            start.snapshot_step = min(start.snapshot_step or start.image_step, checked_step)
+            start.snapshot_step = min(start.snapshot_step, checked_step)
         self._restoring = self.has_snapshots and start.snapshot_step > 0
         self._start = start
         self._waits_for_link = False
@@ -150,20 +148,14 @@ class HostedCopy:
         self.burden = Burden(Gauge(start.cores, place.cores), start.beginning is None, place.second)
         self._reference: str | None = None
         self._builds = {unit.sha256 for unit in place.spec.units}
+        self._unheard = {
+            at for at, unit in enumerate(place.spec.units) if config.policy_of(unit.model).warnings is False
+        }
         self._transcript = None if start.beginning else Transcript(start.care, self._tell)
         self.follow_policy()
-        create = Create(start, place.spec, models, self._restoring, place.run, place.second)
+        create = Create(start, place.spec, models, self._restoring, place.run)
         self._is_pure = self.has_images and all(model.is_pure for model in models)
-        is_sampled = self._is_pure and self.has_snapshots and all(each.access.compute_once for each in models)
-        self.sample = Sample(place, shell) if is_sampled else None
-        start.stretch = start.stretch if is_sampled else None
-        if self.sample and start.stretch and not start.is_sample:
-            create.sample_path = str(self.sample.file)
-        if self.sample and start.stretch and start.is_sample:
-            self._held, create.restores = [], True
-            self._worker.send(create)
-            self.sample.fetch(start.stretch[0], start.replay_s, partial(self._restore, None))
-        elif self._restoring:
+        if self._restoring:
             if self.has_images and not start.needs_origin:
                 self.snapshotting.wants_origin = False
             is_bare = self.has_images and not self.snapshotting.wants_origin
@@ -175,7 +167,9 @@ class HostedCopy:
             self._ask(create)
 
     def follow_policy(self) -> None:
-        self._may_scout = all(self._agent.config.may_scout(unit.model) for unit in self.place.spec.units)
+        config, units = self._agent.config, self.place.spec.units
+        reaches_out = any(config.policy_of(unit.model).access().reaches_out for unit in units)
+        self._may_scout = not reaches_out and all(config.may_scout(unit.model) for unit in units)
 
     def is_idle(self, now_s: float) -> bool:
         """Whether it has long had nothing to do, as when its run is stalled."""
@@ -196,7 +190,9 @@ class HostedCopy:
         if create:
             self._gate.send(replace(create, is_bare=bool(snapshot)))
         if not snapshot and self._start.second_chance:
-            self._late_restore = LateRestore(self.place, self._start.snapshot_step, self._shell)
+            self._late_restore = LateRestore(
+                self.place, self.snapshotting.series, self._start.snapshot_step, self._shell
+            )
         held, self._held = self._held or [], None
         for message in Restore(str(snapshot) if snapshot else None), *held:
             self._ask(message)
@@ -230,36 +226,23 @@ class HostedCopy:
 
     @property
     def stuck(self) -> Stuck | None:
-        return self.stuck_watch.why if self._paused is None else "closings"
-
-    def pause(self, is_paused: bool) -> None:
-        """Its models get no more work, and keep their state. To its master, its link is merely slow."""
-        if is_paused:
-            self._paused = self._paused or []
-            return
-        waiting, self._paused = self._paused or [], None
-        for message in waiting:
-            if self.place.copy in self._agent.copies:  # one of them may end it
-                self.receive(message)
+        return self.stuck_watch.why
 
     def receive(self, message: _FromMaster) -> None:
-        if self._paused is not None:
-            self._paused.append(message)
-            return
         if isinstance(message, Exchange | Resume):
             self._initialise(message)
             return
         if type(message) is Attach:
             self.wait_for_link(False)  # it may have waited for an earlier master's
         if type(message) is Inputs:
-            if message.saved_step >= 0:  # so is the exchange, and no master will ask for it again
+            if message.stored_step >= 0:  # the log then has the initial exchange, so no master will repeat it
                 self._transcript = None
             elif self._transcript:
                 self._transcript.is_complete = True
-            self.snapshotting.note_saved(message.saved_step)
+            self.snapshotting.note_saved(message.snapshot_step)
             if not message.count:
                 return
-            if message.first_step == 1 and self.snapshotting.is_taking:
+            if message.first_step == 1 and self.snapshotting.allowed:
                 self.snapshotting.keep_origin()
         elif type(message) is Guess and message.count:
             self._guessed_s = self._shell.now_s()
@@ -271,8 +254,6 @@ class HostedCopy:
             self._gate.send(message)  # it has no answer
             return
         elif type(message) is Attach:
-            if message.second != self.burden.second:
-                self.snapshotting.change_role(message.second, message.held_step)
             self.burden.second = message.second
         if self._held is None:
             self._ask(message)
@@ -309,6 +290,8 @@ class HostedCopy:
         meter, cpu_s, now_s = self._agent.meter, 0.0, self._shell.now_s()
         self._answered_s = now_s
         for message in messages:
+            if self._unheard:
+                self._drop_warnings(message)
             if type(message) is Attached:
                 message.grants, message.needs = self._grants, self._needs
             elif type(message) is Reading:
@@ -336,10 +319,6 @@ class HostedCopy:
                 cpu_s += message.cpu_s
             elif type(message) is Saved:
                 self.snapshotting.note_written(message)
-                continue
-            elif type(message) is Sampled:
-                assert self.sample
-                self.sample.store(message, self.snapshotting.cost.stepped_s)
                 continue
             elif type(message) is Opened:
                 self._lose("open", f"the group starts again without images, as {message.reason}")
@@ -374,6 +353,14 @@ class HostedCopy:
         self.burden.gauge.note_answer(cpu_s + ANSWER_CPU_S)
         self._pending.note_answers(messages, cpu_s, now_s)
         self._gate.note_answer(messages, cpu_s + ANSWER_CPU_S, self._pending.owed, now_s)
+
+    def _drop_warnings(self, message: FromWorker) -> None:
+        """Those of the models whose owner keeps them at home."""
+        if isinstance(message, Attached | Reading) and message.warned:
+            message.warned = tuple(unit for unit in message.warned if unit not in self._unheard)
+        elif isinstance(message, Outputs) and message.warned:
+            bits = warned_steps.unpack(message.warned, len(self.place.spec.units))
+            message.warned = warned_steps.pack({at: bits[at] for at in bits.keys() - self._unheard})
 
     def _published_outputs(self, unit: UnitSpec) -> set[str]:
         offered = (offer.interface for offer in self._agent.library.offers())
@@ -415,8 +402,6 @@ class HostedCopy:
         unit, step, calls = self._worker.progress()
         if self._gives_up(elapsed_s, unit, calls):
             return
-        if self.sample:
-            self.sample.tick()
         if self._late_restore and self._late_restore.is_due(step, self._initialising_s):
             self._tell(Lost(self.place.copy))
             self._agent.evict(self)
@@ -439,7 +424,6 @@ class HostedCopy:
                 crowded_s,
                 move_to,
                 burden.move_s,
-                has_images=self._is_pure,
                 needs_origin=cost.origin_saves_s > self._initialising_s,
             )
         )
@@ -485,5 +469,3 @@ class HostedCopy:
         self._gate.close()
         self._worker.stop(gone)
         self.snapshotting.close()
-        if self.sample:
-            self.sample.close()

@@ -14,7 +14,7 @@ from convoy.host.load.host_load import Meter
 from convoy.host.models.library import Library
 from convoy.host.owner.config import HostConfig, chosen
 from convoy.host.snapshots.deposits import Deposits
-from convoy.host.snapshots.sample import series_of
+from convoy.host.snapshots.schedule import series_of
 from convoy.host.workers.start_parts import StartParts
 from convoy.scenario.model.plan import GroupSpec
 from convoy.wire.messages import seat_times
@@ -184,7 +184,7 @@ class Hosting:
             each
             for each in self.copies.values()
             if each.burden.second
-            and (each.place.is_early or not each.place.second)  # or it has changed places with its audit
+            and each.place.is_early
             and (each.place.run, each.place.group) != (place.run, place.group)
         ]
         spare.sort(key=lambda each: each.place.memory_bytes)
@@ -228,22 +228,20 @@ class Hosting:
             self._cancel(place)
         hosted = self.copies.get(message.copy)
         if hosted and isinstance(message, Release) and message.epoch >= hosted.epoch:
-            self.evict(hosted, hands_over=message.rows_saved)
-            if (message.run_over or message.rows_saved) and hosted.snapshotting.may_have_any:
-                self.shell.forget(hosted.place.run, hosted.place.group)
-                hosted.snapshotting.forget()
-                if hosted.sample and (message.run_over or hosted.place.second):
-                    hosted.sample.forget()
-                if not hosted.sample:
-                    self.deposits.by_copy.pop(message.copy, None)
+            self.evict(hosted, message.hands_over)
+            if (message.run_over or message.spent_lines) and hosted.snapshotting.may_have_any:
+                spent = {series_of(hosted.place.run, line) for line in message.spent_lines}
+                for series in sorted(spent | {hosted.snapshotting.series}):
+                    self.shell.forget(series, hosted.place.group)
+                self.deposits.by_copy.pop(message.copy, None)
         elif hosted and isinstance(message, Detach) and hosted.master == broker:
             hosted.master = None
         elif not hosted and isinstance(message, Release) and message.run_over:
             self.deposits.delete(message.copy)
 
     def _note_deposit(self, hosted: HostedCopy) -> None:
-        samples = {series_of(hosted.place.run)} if hosted.sample else set()
-        self.deposits.note(hosted.place, hosted.snapshotting.stored | samples, hosted.fits_runner)
+        if hosted.snapshotting.has_stored:
+            self.deposits.note(hosted.place, {hosted.snapshotting.series}, hosted.fits_runner)
 
     def evict(self, hosted: HostedCopy, hands_over: bool = False) -> None:
         place = hosted.place

@@ -18,7 +18,7 @@ class Dataflow:
         self._exact = exact
         self._slots = slots
         self._feeder = feeder
-        self._adopted_step = exact.saved_step
+        self._adopted_step = exact.stored_step
         self._ticks = 0
 
     def scouting(self, stage: Stage) -> Scouting | None:
@@ -29,7 +29,7 @@ class Dataflow:
     def tick(self, reviews: bool) -> None:
         """Only if it `reviews` may a loop in lockstep send its scouts out again."""
         self._ticks += 1
-        if self._exact.saved_step >= self._exact.end_step:
+        if self._exact.stored_step >= self._exact.end_step:
             self._attempt_failed_step()
         for stage in self._exact.stages:
             if loop := self.loops.get(stage):

@@ -70,7 +70,7 @@ class Forecast:
         self._slots = slots
         self._loops = loops
         self._clock = clock
-        self._trend = Trend(max(clock.unix_s - started_at, 0.0), max(exact.saved_step, 0))
+        self._trend = Trend(max(clock.unix_s - started_at, 0.0), max(exact.stored_step, 0))
         self._looked_s, self._due_s = clock.now_s, clock.now_s + _LOOK_S
         self._lag_s = 0.0
         self.paces: Paces = None, None
@@ -79,7 +79,7 @@ class Forecast:
     def is_starting(self) -> bool:
         return (
             self._trend.age_s < _STARTING_S
-            and self._exact.saved_step < _STARTING_SHARE * self._exact.end_step
+            and self._exact.stored_step < _STARTING_SHARE * self._exact.end_step
         )
 
     def tick(self) -> None:

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from convoy.master import report
+from convoy.master.drafts import StoredRows
 from convoy.master.exact.sheet import Sheet
 from convoy.master.exact.stop_history import StopHistory
 from convoy.master.runlog import RunLog
@@ -45,7 +46,8 @@ class Leadership:
         self.is_pausing = False  # it has no `Run`, and waits only until all is saved
         self.has_end = False  # which may not be saved yet
         self.is_loading = False
-        self._loaded: tuple[Sheet, StopHistory] | None = None
+        self.is_taking_back = False  # it has no `Run` until the record of that is saved
+        self._loaded: tuple[StoredRows, Sheet, StopHistory] | None = None
         self._log = log
         self._around = around
         self._written_index = self._saved_index = 0
@@ -56,7 +58,7 @@ class Leadership:
         index = self._log.append(kind, mark, data)
         self._written_index = max(index, self._written_index)
         self.has_end |= kind == Kind.END
-        if kind == Kind.ROWS:
+        if kind in (Kind.ROWS, Kind.DRAFT_ROWS):
             self._faults_in_place = 0
         return index
 
@@ -67,18 +69,20 @@ class Leadership:
         return self._log.read(kind, from_mark, limit_bytes)
 
     def prefill(self) -> bool:
-        """Loads a slice of the saved rows that delays and stops need. True once a `Run` may be built."""
+        """Loads a slice of the stored rows that delays and stops need. True once a `Run` may be built."""
         self.is_loading = False  # should the log be unreadable
-        if self._loaded is None and (rows := self.last(Kind.ROWS)):
-            self._loaded = Sheet(self.job.plan, rows[0]), StopHistory(self.job.plan, rows[0])
-        if self._loaded:
-            sheet, stop_history = self._loaded
-            self.is_loading = not (stop_history.advance(self) and sheet.prefill(self))
+        if self._loaded is None:
+            rows, plan = StoredRows(self), self.job.plan
+            self._loaded = rows, Sheet(plan, max(rows.found_step, 0)), StopHistory(plan, rows.found_step)
+        rows, sheet, stop_history = self._loaded
+        self.is_loading = not (stop_history.advance(rows) and sheet.prefill(rows))
         return not self.is_loading
 
-    def take_loaded(self) -> tuple[Sheet, StopHistory] | tuple[None, None]:
-        loaded, self._loaded = self._loaded, None
-        return loaded or (None, None)
+    def take_loaded(self) -> tuple[StoredRows, Sheet, StopHistory]:
+        """Once `prefill` is done."""
+        assert self._loaded
+        loaded, self._loaded, self.is_taking_back = self._loaded, None, False
+        return loaded
 
     def note_saved(self, index: int) -> None:
         self._saved_index = index

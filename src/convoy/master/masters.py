@@ -14,7 +14,7 @@ from convoy.master.placement.host import REST_S, Host
 from convoy.master.placement.hosts import Hosts
 from convoy.master.placement.needs import Wait
 from convoy.master.placement.seat_owners import SeatOwners
-from convoy.master.run import Run
+from convoy.master.run import Run, TakenBack
 from convoy.master.runlog import RunLog, Unreadable
 from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.standings import Standings
@@ -155,7 +155,9 @@ class Masters:
         for copy in [copy for copy in self._copies.values() if copy.run == run_id]:
             del self._copies[copy.name]
             self._around.send(copy.host.name, Detach(copy.name))
-        if not isinstance(error, Unreadable):
+        if isinstance(error, TakenBack):
+            self._leaderships[run_id].is_taking_back = True
+        elif not isinstance(error, Unreadable):
             if leadership := self._leaderships.get(run_id):
                 leadership.note_fault(error, host)
             error.add_note(f"in run {run_id}" + (f", on a message from {host}" if host else ""))
@@ -289,13 +291,15 @@ class Masters:
             leadership.note_saved(index)
             if leadership.has_end and leadership.is_saved:
                 self.depose(run_id, now_s)
+            elif leadership.is_taking_back and not leadership.is_loading:
+                self._guard(run_id, partial(self._build, leadership))
 
     def cancel(self, run_id: str, now_s: float) -> None:
         self._clock.now_s = now_s
         if leadership := self._leaderships.get(run_id):
             leadership.cancelled = True
         if run := self._runs.get(run_id):
-            self._guard(run_id, partial(run.end, "cancelled"))
+            self._guard(run_id, run.cancel)
 
     def forget_snapshots(self, job: Job) -> None:
         """Of a run that was cancelled while nobody led it. After a pause it has no copies to release."""

@@ -40,14 +40,14 @@ class Opening:
         if not self.is_queued:
             self._starter.begin(adopted=True)
 
-    def take_record(self) -> PlacesRecord | None:
-        """The places of the models that are starting, if they have changed."""
+    def take_places(self) -> list[Place | None] | None:
+        """Those of the models that are starting, if they have changed."""
         copies = [None if self.is_queued else slot.working for slot in self._slots]
         places = [Place(copy.name, copy.host.name, None) if copy else None for copy in copies]
         if self._under_way or places == self._recorded:
             return None
         self._recorded = places
-        return PlacesRecord(places)
+        return places
 
     @property
     def is_queued(self) -> bool:

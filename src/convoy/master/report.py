@@ -3,12 +3,10 @@
 from collections.abc import Iterator
 
 from convoy.master.copies import differences, failure, losses
-from convoy.master.copies.copy import Copy, Slot
-from convoy.master.copies.repeats import Repeats, reached_step
+from convoy.master.copies.copy import Slot
+from convoy.master.copies.seconds import Seconds, reached_step
 from convoy.master.copies.supervisor import CopySupervisor, expected_recovery_s
-from convoy.master.copies.table import Role
 from convoy.master.dataflow import Dataflow
-from convoy.master.exact.marks import UNLIMITED
 from convoy.master.exact.run import ExactRun
 from convoy.master.forecast import Forecast
 from convoy.master.opening import Opening
@@ -45,11 +43,17 @@ def _names(slot: Slot) -> str:
     return ", ".join(slot.marks.units)
 
 
-def _replay(slot: Slot) -> Copy | None:
-    """The group's audit, or its working copy while that catches up."""
-    if slot.successor and slot.successor.role is Role.AUDIT:
-        return slot.successor
-    return slot.working if slot.working and slot.working.stream.done < slot.marks.real else None
+def _is_level(slot: Slot) -> bool:
+    return bool(slot.working and slot.working.stream.done >= slot.marks.real)
+
+
+def _state_of_second(slot: Slot) -> str:
+    copy, who = slot.second, f"{_names(slot)} ({slot.marks.group.supplier})"
+    if copy is None or copy.is_queued:
+        return f"{who} waits for a place"
+    if not copy.stream.attached:
+        return f"{who} is starting on {copy.host.name}"
+    return f"{who} is at step {copy.stream.done:,} on {copy.host.name}"
 
 
 class Report:
@@ -67,12 +71,13 @@ class Report:
         self._record = record
         self._around = around
         self._supervisor: CopySupervisor | None = None
-        self._repeats: Repeats | None = None
+        self._seconds: Seconds | None = None
         self._forecast: Forecast | None = None
+        self.is_cancelled = False  # but not yet ended
         self._begun_s = around.clock.now_s  # its time in the queue is no standstill
 
-    def note_begun(self, supervisor: CopySupervisor, repeats: Repeats, forecast: Forecast) -> None:
-        self._supervisor, self._repeats, self._forecast = supervisor, repeats, forecast
+    def note_begun(self, supervisor: CopySupervisor, seconds: Seconds, forecast: Forecast) -> None:
+        self._supervisor, self._seconds, self._forecast = supervisor, seconds, forecast
         self._begun_s = self._around.clock.now_s
 
     def final_status(self, opening: Opening | None, state: State, error: str | None) -> RunStatus:
@@ -80,11 +85,9 @@ class Report:
         result.error, result.ended_at = error, self._around.clock.unix_s
         result.saved_step = self._saver.written_step
         result.note_warnings(self._saver.warnings.written)
-        result.computed_step = max(self._exact.computed_step, result.saved_step)
+        result.computed_step = max(result.computed_step or 0, result.saved_step) if self._supervisor else -1
         if state == "finished" and self._exact.stop:
             result.steps, result.stopped_by = self._exact.stop
-        confirmed_step = min([slot.marks.confirmed for slot in self._slots] + self._record.undisputed_steps)
-        result.confirmed_step = confirmed_step if confirmed_step < result.saved_step else None
         return result
 
     def status(self, opening: Opening | None, end: State | None = None) -> RunStatus:
@@ -101,7 +104,7 @@ class Report:
                 unit = result.units[name]
                 if copy:
                     unit.host, unit.expected_recovery_s = copy.host.name, expected_recovery_s(copy)
-                elif self._exact.is_complete:  # it has made room for the second copy
+                elif self._exact.is_computed:  # it has made room for the second copy
                     unit.host = slot.last_host
                 unit.step_cost_s = slot.step_cost_s if slot.timed_steps else None
                 unit.recovers_by = "snapshot" if restorable else "replay"
@@ -115,9 +118,8 @@ class Report:
         result.state = end or (
             "stalled" if lacking else "queued" if opening and opening.is_queued else "running"
         )
-        result.saved_step, result.computed_step = self._exact.saved_step, self._exact.computed_step
-        if saver.confirmed_step is not None and saver.confirmed_step < result.saved_step:
-            result.confirmed_step = saver.confirmed_step
+        result.saved_step = self._exact.saved_step
+        result.computed_step = self._exact.computed_step if self._supervisor else -1
         result.waiting_for = sorted({slot.marks.group.supplier for slot in lacking})
         result.recoveries, result.started_at = record.recoveries, record.started_at
         result.paused_s = record.paused_s(self._around.clock.unix_s)
@@ -126,10 +128,10 @@ class Report:
         if self._forecast and result.state == "running":
             result.expected_steps_per_s, result.uncrowded_steps_per_s = self._forecast.paces
             result.is_starting = self._forecast.is_starting
-        if self._repeats:
+        if self._seconds:
             shown_step = saver.written_step if end else result.saved_step
-            result.repeated_step = min(self._repeats.step, max(shown_step, 0))
-            result.repeating_s = 0.0 if end else round(max(self._repeats.remaining_s(), 0.0), 1)
+            result.repeated_step = min(self._seconds.step, max(shown_step, 0))
+            result.repeating_s = 0.0 if end else round(max(self._seconds.remaining_s(), 0.0), 1)
         if not end:
             result.notes += self._waits(opening, lacking)
             if result.state == "running" and result.notes and (opening or self._still_s() >= _STANDSTILL_S):
@@ -159,8 +161,8 @@ class Report:
     def _waits(self, opening: Opening | None, lacking: list[Slot]) -> Iterator[str]:
         for slot in lacking:
             supplier = slot.marks.group.supplier
-            if self._repeats and self._repeats.is_owed(slot) and (slot.repeating.trouble or slot.second):
-                yield failure.stuck(slot.second) or slot.repeating.trouble or self._hold_up_of_repeat(slot)
+            if self._seconds and self._seconds.is_owed(slot) and (slot.seconding.trouble or slot.second):
+                yield failure.stuck(slot.second) or slot.seconding.trouble or self._hold_up_of_repeat(slot)
             elif self._around.hosts.reachable(supplier):
                 yield (
                     slot.history.trouble
@@ -174,7 +176,7 @@ class Report:
                 )
             if (copy := slot.second) and copy.moved:
                 yield f"{_names(slot)}: the platform of {copy.host.name} is tried on the saved rows."
-            elif slot.repeating.unlike:
+            elif slot.seconding.unlike:
                 yield (
                     f"{_names(slot)}: the platform that {supplier} now offers gives other rows than those"
                     " saved. Submit the run again, or have the old one put back."
@@ -184,47 +186,43 @@ class Report:
                     yield f"{host.name} cannot take {_names(slot)}, as its disk is full or failing."
         if opening:
             yield from opening.waits(stalled=bool(lacking))
-        elif not lacking and self._exact.is_complete:
+        elif not lacking and self._exact.is_computed:
             slowest, original = min(self._slots, key=reached_step), self._job.original
-            if original and reached_step(slowest) >= self._exact.end_step:
+            if original and self._exact.is_complete and reached_step(slowest) >= self._exact.end_step:
                 yield f"All its rows are saved, and are being compared with those of {quoted(original.run)}."
             else:
                 yield self._hold_up_of_repeat(slowest)
         elif not lacking and (still_s := self._still_s()) >= _STANDSTILL_S:
             yield f"It has saved nothing for {still_s:.0f} s: {self._hold_up()}."
-        for slot in self._slots:
-            if (step := slot.marks.confirmed) != UNLIMITED:
-                yield (
-                    f"{_names(slot)}: restored from a snapshot. The rows after step {step:,} wait for a"
-                    " replay from step 0 to confirm them."
-                )
+        elif not lacking and (alone := [slot for slot in self._slots if slot.is_alone]):
+            yield (
+                f"{_names(alone[0])} ({alone[0].marks.group.supplier}) may have only one instance for now, so"
+                " rows are saved once they have been computed again, at the latest after the last step."
+            )
+        elif not lacking and self._exact.stored_step > self._exact.saved_step:
+            slowest = min(self._slots, key=lambda slot: slot.marks.agreed)
+            yield f"Its newer rows wait for their second computation: {_state_of_second(slowest)}."
 
     def _still_s(self) -> float:
-        moved_s = max(self._saver.saved_s, self._begun_s)
-        if self._repeats and self._exact.is_complete:
-            moved_s = max(moved_s, self._repeats.moved_s)
+        moved_s = max(self._saver.stored_s, self._begun_s)
+        if self._seconds and self._exact.is_computed:
+            moved_s = max(moved_s, self._seconds.moved_s)
         return self._around.clock.now_s - moved_s
 
     def _hold_up_of_repeat(self, slot: Slot) -> str:
-        copy, who = slot.second, f"{_names(slot)} ({slot.marks.group.supplier})"
-        if copy is None or copy.is_queued:
-            state = "waits for a place"
-        elif not copy.stream.attached:
-            state = f"is starting on {copy.host.name}"
-        else:
-            state = f"is at step {copy.stream.done:,} on {copy.host.name}"
-        return f"All its rows are saved, and are being computed a second time: {who} {state}."
+        why = (
+            "It is cancelled, and ends once its steps have been"
+            if self.is_cancelled
+            else "All its steps are taken, and are being"
+        )
+        return f"{why} computed a second time: {_state_of_second(slot)}."
 
     def _hold_up(self) -> str:
         exact = self._exact
-        if min(exact.final_step, exact.end_step) > exact.saved_step:
+        if self._saver.logged_step > exact.stored_step:
             return "it waits for its brokers' disks"
-        # A group that has given all its rows can still owe the replay that confirms or judges them.
-        slot = min(
-            self._slots,
-            key=lambda slot: (min(slot.marks.real, slot.marks.confirmed), not _replay(slot)),
-        )
-        copy, marks = _replay(slot) or slot.working, slot.marks
+        slot = min(self._slots, key=lambda slot: (slot.marks.real, _is_level(slot)))
+        copy, marks = slot.working, slot.marks
         who = f"it waits for {_names(slot)} ({marks.group.supplier})"
         if copy is None:
             return f"{who} to get a host"

@@ -3,25 +3,31 @@
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from convoy.master.copies import mishaps
-from convoy.master.copies.blame import Blame, Deadlocked, Recalled
+from convoy.master.copies.blame import Blame, Deadlocked, Outvoted
 from convoy.master.copies.copy import Copy
 from convoy.master.copies.differences import Differences
-from convoy.master.copies.failure import unit_of_cell
-from convoy.master.copies.feeder import Feeder, RowsWanted
-from convoy.master.copies.repeats import Repeats
+from convoy.master.copies.feeder import Differs, Feeder, RowsWanted
 from convoy.master.copies.roster import Roster
+from convoy.master.copies.seconds import Seconds
 from convoy.master.copies.supervisor import CopySupervisor
 from convoy.master.copies.table import Role
 from convoy.master.dataflow import Dataflow
 from convoy.master.exact.marks import Stage
-from convoy.master.exact.run import Diverged, ExactRun, Failure, Inconsistent
+from convoy.master.exact.run import ExactRun, Failure, Inconsistent
 from convoy.master.forecast import Forecast
 from convoy.master.leadership import Leadership
 from convoy.master.opening import Opening
 from convoy.master.report import Report
-from convoy.master.runlog import ExchangeRecord, PlacesRecord, Unreadable, read_exchange, write_exchange
+from convoy.master.runlog import (
+    ExchangeRecord,
+    Unreadable,
+    read_exchange,
+    saved_places,
+    write_exchange,
+)
 from convoy.master.saver import Saver
 from convoy.master.scouts.layout import too_wide
 from convoy.master.scouts.precedent import Precedent
@@ -49,6 +55,10 @@ _SEATS_KEPT_S = {False: seat_times.STALLED_AT_START_S, True: seat_times.STALLED_
 _DISAGREED = "a scout once disagreed with its real unit, so the loop was rebuilt and goes on without"
 
 
+class TakenBack(Exception):
+    """The run has voided its unsaved rows. Once that is saved, it must be built anew from its log."""
+
+
 class Run:
     """It is opening (seeking places, and initialising), or it steps."""
 
@@ -64,23 +74,26 @@ class Run:
         self._log = log = leadership
         self._around = around
         self._standings = standings
-        rows, exchange, places = (log.last(kind) for kind in (Kind.ROWS, Kind.EXCHANGE, Kind.PLACES))
-        self._record = PlacesRecord()
-        if places and exchange:
-            self._record = msgspec.msgpack.decode(places[1], type=PlacesRecord)
-        saved_step = rows[0] if rows else -1
-        self.exact = ExactRun(job.plan, log, saved_step, self._record.unconfirmed, *leadership.take_loaded())
-        self._differences = Differences(job.id, self.exact, self._record)
-        self.roster = Roster(job, leadership.epoch, log, self.exact, around, routes, leadership.numbers)
-        self._feeder = Feeder(self.exact, around.send, around.clock)
+        rows, sheet, stop_history = leadership.take_loaded()
+        exchange, self._record = log.last(Kind.EXCHANGE), saved_places(log)
+        if exchange and exchange[0] < self._record.first_attempt:
+            exchange = None
+        self.exact = ExactRun(job.plan, rows, rows.saved_step, rows.found_step, sheet, stop_history)
+        self._differences = Differences(job.id, self._record)
+        self.roster = Roster(job, leadership.epoch, log, rows, self.exact, around, routes, leadership.numbers)
+        for index, lines in self._record.lines.items():
+            self.roster.slots[index].working_line, self.roster.slots[index].second_line = lines
+        self._saver = Saver(self.exact, log, rows, around.clock)
+        self._feeder = Feeder(self.exact, self._saver.warnings, around.send, around.clock)
         self._dataflow = Dataflow(self.exact, self.roster.slots, self._feeder)
         self.roster.on_turn_end = self._dataflow.note_turn_end
-        self._saver = Saver(self.exact, log, around.clock, self._record)
         self._report = Report(
             job, self.exact, self.roster.slots, self._dataflow, self._saver, self._record, around
         )
         self._paused = False  # for an unreachable supplier. Rows that others can still compute wait here.
         self._end_index: int | None = None
+        self._has_early_blocks = False  # see `Feeder.puts_aside`
+        self._is_cancelled = False  # and waits only for the second computation of its drafts
         self._review_s = 0.0  # when its copies, and its loops in lockstep, are next looked at
         self._in_nobodys_way_s = (
             around.clock.now_s
@@ -90,8 +103,9 @@ class Run:
         self.opening: Opening | None = Opening(job, self.exact, self.roster, around, under_way=False)
         if exchange:
             self._begin(read_exchange(log, exchange[1]))
-        elif places:
-            self.opening.adopt(msgspec.msgpack.decode(places[1], type=PlacesRecord))
+        else:
+            self.opening.adopt(self._record)
+            self._record.places, self._record.paused_at = [], None  # a pause before row 0 leaves no trace
         if self._record.paused_at is not None:
             self._give_up_places()
 
@@ -105,9 +119,9 @@ class Run:
     @property
     def is_idle(self) -> bool:
         """Whether it has not begun and waits for places, or has been stalled for a while."""
-        if self.opening and self.opening.is_queued and self.exact.saved_step < 0:
+        if self.opening and self.opening.is_queued and self.exact.stored_step < 0:
             return True
-        is_still = self._around.clock.now_s - self._saver.saved_s >= _IDLE_S
+        is_still = self._around.clock.now_s - self._saver.stored_s >= _IDLE_S
         return is_still and self._lacks_places
 
     @property
@@ -125,7 +139,7 @@ class Run:
             seats.hold(self.job)
         if not (seats.is_awaited(self.job.id) and self._lacks_places):
             self._in_nobodys_way_s = now_s
-        elif now_s - max(self._in_nobodys_way_s, self._saver.saved_s) >= _SEATS_KEPT_S[self.has_begun]:
+        elif now_s - max(self._in_nobodys_way_s, self._saver.stored_s) >= _SEATS_KEPT_S[self.has_begun]:
             self._give_up_places()
             seats.give_back(self.job.id, until_s=now_s + _SEATS_KEPT_S[self.has_begun])
 
@@ -152,9 +166,9 @@ class Run:
             self.opening = Opening(self.job, self.exact, self.roster, self._around, under_way=True)
 
     def _begin(self, exchange: ExchangeRecord) -> None:
-        """Go on from the saved step, with every group initialised."""
+        """Go on from the stored step, with every group initialised."""
         exact, slots, around = self.exact, self.roster.slots, self._around
-        if exact.saved_step < 0:
+        if exact.stored_step < 0:
             for marks, beginning in zip(exact.groups, exchange.beginnings, strict=True):
                 exact.take_first_row(marks, beginning.row)
         for stage in exact.stages:
@@ -173,19 +187,18 @@ class Run:
         self.opening, self.has_begun = None, True
         self._saver.warnings.note_beginnings(exchange.beginnings)
         roster, feeder, differences = self.roster, self._feeder, self._differences
-        self._repeats = repeats = Repeats(
-            exact, self._log, roster, feeder, around, exchange, differences, self.job
-        )
-        self._supervisor = CopySupervisor(
-            exact, roster, feeder, around, exchange, self._record, differences, repeats
+        self._seconds = seconds = Seconds(exact, roster, feeder, around, exchange, differences, self.job)
+        self._supervisor = supervisor = CopySupervisor(
+            exact, roster, feeder, around, exchange, self._record, differences, seconds
         )
         self._blame = Blame(
-            exact, roster, self._supervisor, differences, repeats, partial(self.end, "failed"), self.job
-        )
+            exact, roster, supervisor, differences, seconds, around.clock, partial(self.end, "failed"),
+            lambda: self._saver.written_step, self.job,
+        )  # fmt: skip
         now_unix_s = around.clock.unix_s
         started_at = (self._record.started_at or now_unix_s) + self._record.paused_s(now_unix_s)
         self._forecast = Forecast(exact, slots, self._dataflow.loops, around.clock, started_at)
-        self._report.note_begun(self._supervisor, repeats, self._forecast)
+        self._report.note_begun(supervisor, seconds, self._forecast)
 
     def _scouts_off(self, stage: Stage) -> str | None:
         if not self.job.scouts:
@@ -210,9 +223,18 @@ class Run:
             self._review_s = clock.now_s + clock.review_gap_s
             self._supervisor.tick()
         lacking = self._supervisor.lacking()
+        if lacking and self._is_cancelled:
+            self.end("cancelled")
+            return
         self._paused = any(not self._around.hosts.reachable(slot.marks.group.supplier) for slot in lacking)
         if not lacking:
             self._forecast.tick()
+        if self._has_early_blocks:
+            for stage in self.exact.stages:
+                self._take_early_blocks(stage)
+            self._has_early_blocks = any(
+                slot.second and slot.second.stream.early for slot in self.roster.slots
+            )
         resending = any(slot.working and slot.working.is_resending for slot in self.roster.slots)
         for stage in self.exact.stages:
             if not resending and self.exact.overshoots(stage):
@@ -232,7 +254,7 @@ class Run:
             self._record.started_at = self._around.clock.unix_s
             self._begin(opening.outcome)
             self._write_places()  # first, so that a master that finds the exchange also finds the copies
-            write_exchange(self._log, opening.outcome)
+            write_exchange(self._log, opening.outcome, self._record.attempt)
             for copy, outputs in opening.first_steps:
                 self.speaker = copy.host.name
                 self.receive(copy, outputs)
@@ -244,8 +266,8 @@ class Run:
             self._record.paused_at = None
             self._supervisor.relaunch()
             self._write_places()
-        elif record := opening.take_record():
-            self.roster.note_places_written(self._saver.write_places(record))
+        elif (places := opening.take_places()) is not None:
+            self.roster.note_places_written(self._saver.write_places(replace(self._record, places=places)))
 
     def receive(self, copy: Copy, message: FromCopy) -> None:
         if self._end_index is not None or copy.role is Role.RETIRED:
@@ -258,55 +280,120 @@ class Run:
             opening.receive(copy, message)
             self._follow(opening)
             return
+        self._guard(copy, message)
+        if copy.role is Role.WORKING:
+            self._take_early_blocks(copy.slot.marks.stage)
+
+    def _take_early_blocks(self, stage: Stage) -> None:
+        for marks in stage.groups if self._has_early_blocks else ():
+            while (copy := self.roster.slots[marks.index].second) and (early := copy.stream.early):
+                if self._end_index is not None or early[0].first_step + early[0].count - 1 > marks.checked:
+                    break
+                self._guard(copy, early.popleft(), is_due=True)
+
+    def _guard(self, copy: Copy, message: FromCopy, is_due: bool = False) -> None:
+        """Takes a message, and does what that may demand of the whole run."""
         try:
-            if type(message) is Outputs:
-                self._take_outputs(copy, message)
-            else:
+            if type(message) is not Outputs:
                 self._take_other(copy, message)
+            elif copy.stream.attached and message.turn == copy.stream.turn:
+                if not is_due and self._feeder.puts_aside(copy, message):
+                    self._has_early_blocks = True
+                else:
+                    self._take_outputs(copy, message)
         except Inconsistent as error:
             self._rewind(error)
-        except Recalled as recalled:
-            for stage in recalled.stages:
-                self._recall_scouts(stage)
-                self._blame.rebuild(stage)
+        except Outvoted:
+            self._take_back()
         except Deadlocked:
             self._give_up_places()
         except Unreadable:  # it then sends these rows again
             self.roster.attach(copy)
 
+    def _take_back(self) -> None:
+        """Any group may have read the wrong row by now, so all begin again, in new lines."""
+        self.roster.release_all(forgets_snapshots=True)
+        self.roster.input_sums.void()
+        self._differences.forget_unsaved(written_step := self._saver.written_step)
+        for slot in self.roster.slots:
+            slot.working_line = max(slot.working_line, slot.second_line) + 1
+            slot.second_line = slot.working_line + 1
+        record = self._supervisor.take_record()
+        assert record
+        record.attempt += 1
+        for group, given in record.given.items():
+            record.given[group] = {line: min(step, written_step) for line, step in given.items()}
+        if written_step < 0:  # row 0 may be the wrong one
+            record.first_attempt, record.given, record.started_at = record.attempt, {}, None
+        self._saver.write_places(record)
+        raise TakenBack
+
     def _take_outputs(self, copy: Copy, outputs: Outputs) -> None:
-        if not copy.stream.attached or outputs.turn != copy.stream.turn:
-            return
         marks, saver = copy.slot.marks, self._saver
         repeated = outputs.first_step <= marks.real
+        if not outputs.is_pure and self._note_impure(copy):
+            return
         try:
             self._feeder.take(copy, outputs)
-        except Diverged as error:
-            if not copy.needs_confirming:  # it may yet confirm the rows before that one
-                saver.warnings.take(marks.index, outputs, error.step - outputs.first_step)
-            unit = unit_of_cell(self.job.plan, marks, error.cell)
-            self._blame.note_mishap(copy, mishaps.of_difference(copy, unit, error.step, error.row))
+        except Differs as error:
+            self._note_difference(copy, error)
             return
         except RowsWanted:
             if copy.moved:
-                self._repeats.note_unlike(copy)
-                return
-            self._differences.note(copy, outputs.first_step, outputs.first_step + outputs.count - 1)
-            self.roster.attach(copy)  # it then sends the rows themselves
+                self._seconds.note_unlike(copy)
+            else:
+                self.roster.attach(copy)  # it then sends the rows themselves
             return
-        if not copy.needs_confirming:
-            saver.warnings.take(marks.index, outputs, outputs.count)
         if repeated:
             self._blame.note_repeated(copy, saver.steps_per_s)
         else:
             if outputs.input_sum is not None:
                 self.roster.input_sums.note(marks.index, (marks.real, outputs.input_sum))
             self._blame.note_progress(copy)
-            if copy.restored_step and not outputs.is_pure:
-                self._supervisor.note_impure_rows(copy)
-        self._dataflow.note_rows(marks)
-        if marks.stage.released >= saver.awaited_step:
+        if copy.role is Role.WORKING:
+            self._dataflow.note_rows(marks)
+            self._seconds.note_released(marks.stage)
+        if (marks.real if copy.slot.is_alone else marks.agreed) >= saver.awaited_step:
             self._write(saver.due)
+
+    def _note_impure(self, copy: Copy) -> bool:
+        """True if that has ended the copy."""
+        copy.is_pure = False
+        if not copy.from_snapshot:
+            if not copy.slot.is_impure:
+                copy.slot.is_impure = True
+                self._supervisor.note_change()
+        elif copy.is_twin or copy.role in (Role.WORKING, Role.MOVING):
+            self._blame.note_mishap(copy, mishaps.IMPURE)
+        return copy.role is Role.RETIRED
+
+    def _note_difference(self, copy: Copy, error: Differs) -> None:
+        self._blame.note_mishap(
+            copy, mishaps.of_difference(copy, error.step, error.unit, error.row, error.in_warning)
+        )
+
+    def _begin_turn(self, copy: Copy, attached: Attached) -> None:
+        slot, stage = copy.slot, copy.slot.marks.stage
+        if copy.role is Role.WORKING and slot.needs is None:
+            slot.needs = attached.needs
+        copy.restored_step, copy.from_image = attached.restored_step, attached.from_image
+        copy.is_pure, copy.apart_s = attached.is_pure, self.roster.apart_s(copy)
+        if not self._feeder.fits_log(copy, attached) or (copy.is_twin and not copy.restored_step):
+            self._supervisor.drop(copy)
+            return
+        if not attached.is_pure and self._note_impure(copy):
+            return
+        try:
+            self._feeder.begin_turn(copy, attached)
+        except Differs as error:
+            self._note_difference(copy, error)
+            return
+        if (loop := self._dataflow.loops.get(stage)) and copy.role is Role.WORKING:
+            loop.resume(attached.window_steps)
+        self._blame.note_repeated(copy, self._saver.steps_per_s)
+        self._dataflow.advance(stage)
+        if slot.marks.agreed >= self._saver.awaited_step:
+            self._write(self._saver.due)
 
     def _take_other(self, copy: Copy, message: FromCopy) -> None:
         marks, stream = copy.slot.marks, copy.stream
@@ -318,29 +405,11 @@ class Run:
             case Attached() if any(map(set(message.grants).isdisjoint, copy.slot.needs or ())):
                 self._blame.note_mishap(copy, mishaps.WITHDRAWN)
             case Attached() if message.turn == stream.turn and not stream.attached:
-                if copy.role is Role.WORKING and copy.slot.needs is None:
-                    copy.slot.needs = message.needs
-                if not self._feeder.fits_log(copy, message):
-                    self._supervisor.drop(copy)
-                    return
-                if copy.role is Role.SECOND and message.step > marks.stage.released:
-                    self.roster.park(copy, message)
-                    return
-                self._feeder.begin_turn(copy, message)
-                if (
-                    copy.role is Role.AUDIT and message.step > marks.real
-                ):  # it has rows that this master lacks
-                    self._supervisor.promote(copy)
-                    self.roster.attach(copy)
-                    return
-                if loop:
-                    loop.resume(message.window_steps)
-                self._blame.note_repeated(copy, self._saver.steps_per_s)
-                self._dataflow.advance(marks.stage)
+                self._begin_turn(copy, message)
             case Failed() | Lost() | Declined():
                 self._blame.note_mishap(copy, mishaps.of_message(copy, message))
             case Reserved(granted=True):
-                self._repeats.note_granted(copy)
+                self._seconds.note_granted(copy)
                 if self.roster.wants_record:
                     self._write_places()
             case Outlook():
@@ -355,7 +424,8 @@ class Run:
         loop = self._dataflow.loops.get(stage)
         if loop:
             loop.recall()  # its guesses lie beyond the step that the stage goes back to
-        if not self._blame.rewind(stage) and loop and self._scouts_off(stage) is None:
+        self._blame.rewind(stage)
+        if loop and self._scouts_off(stage) is None:
             loop.forbid(_DISAGREED)
             self._record.unfaithful_stages.append(stage.index)
             if error.scouted:
@@ -373,9 +443,12 @@ class Run:
         self._write_places()
         if self._paused:
             return
-        self._saver.write_rows(due, self._repeats.compared_step())
-        self.roster.input_sums.write(self._saver.written_step)
-        if any(map(self._differences.open, self.roster.slots)):
+        lacks_second = any(slot.is_alone for slot in self.roster.slots)
+        self._saver.write_rows(due, self._feeder.ceiling, lacks_second)
+        self.roster.input_sums.write(self._saver.logged_step)
+        if self._is_cancelled:
+            if self._saver.written_step >= self.exact.end_step:
+                self.end("cancelled")
             return
         outcome = self.exact.outcome(self._saver.written_step)
         if isinstance(outcome, Failure):
@@ -386,6 +459,18 @@ class Run:
                 self.end("failed", comparison.sentence)
             else:
                 self.end(outcome, note=comparison.sentence)
+
+    def cancel(self) -> None:
+        """A group that is alone has saved nothing yet, so its steps so far are first computed again."""
+        if self._is_cancelled or self._end_index is not None:
+            return
+        if self.opening or not any(slot.is_alone for slot in self.roster.slots):
+            self.end("cancelled")
+            return
+        self._is_cancelled = self._report.is_cancelled = True
+        self._write_places()
+        self._saver.write_drafts()
+        self.exact.halt(self._saver.logged_step)
 
     def end(self, state: State, error: str | None = None, note: str | None = None) -> None:
         if self._end_index is None:
@@ -399,11 +484,10 @@ class Run:
                 self._supervisor.note_released(copy.slot)
         if self.roster.wants_record and not self.opening and self._end_index is None:
             self._write_places()
-        if self._saver.note_saved(index):
-            for slot in self.roster.slots:
-                if slot.working and slot.marks.group.exact_state:
-                    self._feeder.tell_saved(slot.working)
-            if self.exact.is_complete and not self.opening and self._end_index is None:
-                self._repeats.tick()
+        if self._saver.note_saved(index) and not self.opening and self._end_index is None:
+            if self.exact.is_computed:
+                self._seconds.tick()
+            if self._saver.has_agreed_drafts:
+                self._write(due=False)
         if self._end_index is not None and index >= self._end_index:
             self.roster.release_all(run_over=True)

@@ -3,7 +3,7 @@
 from typing import Literal, Protocol
 
 import zstandard
-from msgspec import Struct, msgpack
+from msgspec import Struct, field, msgpack
 
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages.status import Recovery, RunStatus
@@ -41,7 +41,7 @@ class ExchangeRecord(Struct):
     parts: tuple[int, int] | None = None  # the first and the last mark of the records that hold it instead
 
 
-def write_exchange(log: RunLog, exchange: ExchangeRecord) -> None:
+def write_exchange(log: RunLog, exchange: ExchangeRecord, attempt: int) -> None:
     """It has a row for each round, and a ring takes a round for each unit, so no one record may hold it."""
     data = msgpack.encode(exchange)
     if len(data) > _PART_BYTES:
@@ -52,7 +52,7 @@ def write_exchange(log: RunLog, exchange: ExchangeRecord) -> None:
         for mark, start in enumerate(starts, first):
             log.append(Kind.EXCHANGE_PART, mark, packed[start : start + _PART_BYTES])
         data = msgpack.encode(ExchangeRecord([], exchange.settled, (first, first + len(starts) - 1)))
-    log.append(Kind.EXCHANGE, 0, data)
+    log.append(Kind.EXCHANGE, attempt, data)
 
 
 def read_exchange(log: SavedLog, data: bytes) -> ExchangeRecord:
@@ -69,46 +69,29 @@ def read_exchange(log: SavedLog, data: bytes) -> ExchangeRecord:
 
 
 class Place(Struct):
-    """The host on which a group's working copy, audit or second copy lies."""
+    """The host on which a group's working copy or second copy lies."""
 
     copy: str
     host: str
     lost_at: float | None  # Unix time since which the group is being rebuilt
 
 
-class Rivals(Struct):
-    """The fingerprints of two rows for one step, of which neither was saved."""
-
-    earlier: bytes
-    replayed: bytes
-    restored: bool  # the earlier one rests on a snapshot
-    final_inputs: bool  # the rows that led to them are released, so a third copy gets the same inputs
-
-
-# Who was wrong: the replay, the copy before it, a snapshot, the model itself, or there is no telling.
-Verdict = Literal["outvoted", "upheld", "snapshot", "model", "moot"]
+# Who was wrong: the copy that differed, the one that first gave the row, a snapshot, or the model itself.
+Verdict = Literal["outvoted", "upheld", "snapshot", "model", "moot"]  # only 0.6.0 stored the last
 
 
 class Difference(Struct):
-    """A copy gave other rows than its group had given, somewhere in these steps."""
+    """A copy has given another row than its group had."""
 
     group: int
-    unit: int | None  # its place in the group
-    first_step: int
-    last_step: int
-    copy: str
-    host: str
-    restored: bool  # that copy came from a snapshot
-    against: str | None  # the working copy, which is no judge of its own rows
-    rivals: Rivals | None = None  # if the rows were dropped, to be computed afresh
+    unit: int | None  # its place in the group. Only 0.6.0 stored None
+    step: int = field(name="first_step")
+    host: str = ""
+    restored: bool = False  # that copy came from a snapshot
     verdict: Verdict | None = None
-
-    @property
-    def is_dispute(self) -> bool:
-        """Whether a copy from step 0 contradicts a row that the run has kept, and has not been outvoted."""
-        return (
-            self.unit is not None and not (self.restored or self.rivals) and self.verdict in (None, "model")
-        )
+    row: bytes = b""  # a fingerprint of what it gave
+    in_warning: bool = False  # only its warning differs
+    first_host: str = ""  # of the working copy
 
 
 class PlacesRecord(Struct):
@@ -121,15 +104,14 @@ class PlacesRecord(Struct):
     drained_groups: list[int] = []  # that gave up their copy after their last step
     unfaithful_groups: list[int] = []  # whose snapshots did not repeat the saved rows
     unfaithful_stages: list[int] = []  # whose scouts did not agree with the real units
-    audits: dict[int, Place] = {}  # by group
     differences: list[Difference] = []
     seconds: dict[int, Place] = {}  # by group
-    repeated_groups: list[int] = []  # that have given all the run's rows twice
-    second_lines: dict[int, int] = {}  # by group: see `Repeating.line`
-    pure: dict[int, tuple[int, str, int]] = {}  # by group that lacks only its sample: see `samples.Purity`
+    lines: dict[int, tuple[int, int]] = {}  # by group: of its working and its second copy, unless 0 and 1
+    given: dict[int, dict[int, int]] = {}  # by group: `Marks.given`, as it was then
+    impure_groups: list[int] = []
+    attempt: int = 0  # how often unsaved rows have been taken back. Drafts of an earlier attempt are void...
+    first_attempt: int = 0  # ...and so is an exchange from before this one
     needs: dict[int, tuple[tuple[int, ...], ...]] = {}  # by group: see `Slot.needs`
-    # By group: the step after which its saved rows rest on a snapshot. Only releases up to 0.4.0 saved such.
-    unconfirmed: dict[int, int] = {}
     # Unix time since which all those copies are given up: it is paused, or has made way for other runs.
     paused_at: float | None = None
     earlier_paused_s: float = 0.0
@@ -141,16 +123,6 @@ class PlacesRecord(Struct):
             return self.earlier_paused_s
         return self.earlier_paused_s + max(unix_s - self.paused_at, 0.0)
 
-    @property
-    def confirmed_step(self) -> int | None:
-        """The last row that may be served, if a later one may be wrong."""
-        return min([*self.unconfirmed.values(), *self.undisputed_steps], default=None)
-
-    @property
-    def undisputed_steps(self) -> list[int]:
-        """The last row before each dispute."""
-        return [each.first_step - 1 for each in self.differences if each.is_dispute]
-
 
 def saved_places(log: RunLog) -> PlacesRecord:
     """Raises Unreadable."""
@@ -159,7 +131,6 @@ def saved_places(log: RunLog) -> PlacesRecord:
 
 
 def confirmed_step(log: RunLog) -> int | None:
-    """The last row that may be served, if a later one may be wrong."""
-    if end := log.last(Kind.END):
-        return msgpack.decode(end[1], type=RunStatus).confirmed_step
-    return saved_places(log).confirmed_step
+    """Of a run that ended before 0.7.0, which could save wrong rows: its last one that may be served."""
+    end = log.last(Kind.END)
+    return msgpack.decode(end[1], type=RunStatus).confirmed_step if end else None

@@ -1,7 +1,7 @@
 """Counts each step in which a unit answered Warning once, however many copies take it.
 
-A step is counted when its row is released, so none is that a rewind, a stop or a failure takes back. Like
-that row, it comes from a copy that began at step 0: a restored model may have forgotten that it has warned.
+A step is counted when its row is saved, so none is that a rewind, a stop or a failure takes back. Warnings
+are compared like rows: a step is saved only if both copies warned in it, or neither did.
 See journal/warnings.md.
 """
 
@@ -11,9 +11,9 @@ from msgspec import Struct
 from convoy.master.runlog import RunLog
 from convoy.scenario.model.plan import Plan
 from convoy.wire.formats.records import Kind
-from convoy.wire.formats.warned_steps import WarnedSteps, unpack
+from convoy.wire.formats.warned_steps import Warned, WarnedSteps, pack, unpack
 from convoy.wire.messages.status import Warnings
-from convoy.wire.messages.stepping import Beginning, Outputs
+from convoy.wire.messages.stepping import Attached, Beginning, Outputs
 
 
 class WarningsRecord(Struct):
@@ -22,6 +22,13 @@ class WarningsRecord(Struct):
     last_step: int = 0
     units: dict[str, Warnings] = {}
     before: dict[str, Warnings] | None = None  # the counts without those rows
+
+
+class _Drafted(Struct):
+    """By group: the steps that warned, from this one on. It precedes the drafts that it covers."""
+
+    first_step: int = 0
+    groups: dict[int, Warned] = {}
 
 
 def saved_warnings(log: RunLog, saved_step: int) -> WarningsRecord:
@@ -34,32 +41,67 @@ def saved_warnings(log: RunLog, saved_step: int) -> WarningsRecord:
 
 
 class WarningCount:
-    """One run's counts, and the warnings of the steps that are not released yet."""
+    """One run's counts, and the warnings of the steps that are not saved yet."""
 
-    def __init__(self, plan: Plan, log: RunLog, saved_step: int) -> None:
+    def __init__(self, plan: Plan, log: RunLog, saved_step: int, stored_step: int) -> None:
         saved = saved_warnings(log, saved_step)
         self._mark, _ = log.last(Kind.WARNINGS) or (-1, b"")
         self._is_ahead = self._mark > saved_step  # so that record must be replaced before rows reach it
         self.written = self._units = saved.units  # neither is changed in place
         self._plan = plan
+        self._at_start: list[set[int]] | None = None if saved_step >= 0 else []  # by group, to be compared
         self._log = log
         self._last_step = max(saved.last_step, saved_step, 0)
         self._groups = [WarnedSteps(self._last_step + 1) for _ in plan.groups]
+        last = log.last(Kind.DRAFT_WARNINGS)
+        self._drafted = msgspec.msgpack.decode(last[1], type=_Drafted) if last else _Drafted()
+        if (count := stored_step + 1 - self._drafted.first_step) > 0 and stored_step > saved_step:
+            for group, warned in self._drafted.groups.items():
+                self._groups[group].put(self._drafted.first_step, count, self._bits(group, warned))
+
+    def _bits(self, group: int, warned: Warned | None) -> dict[int, int]:
+        return unpack(warned, len(self._plan.groups[group].spec.units)) if warned else {}
 
     def note_beginnings(self, beginnings: list[Beginning]) -> None:
         for group, beginning in zip(self._plan.groups, beginnings, strict=True):
             names = (unit.name for at, unit in enumerate(group.spec.units) if at in beginning.warned)
             self._units = dict.fromkeys(names, Warnings(0, 0)) | self._units
+            if self._at_start is not None:
+                self._at_start.append(set(beginning.warned))
 
-    def take(self, group: int, outputs: Outputs, count: int) -> None:
-        """The first so many steps of a block from a copy that began at step 0."""
-        bits = {}
-        if outputs.warned:
-            bits = unpack(outputs.warned, len(self._plan.groups[group].spec.units))
-        self._groups[group].put(outputs.first_step, count, bits)
+    def difference_at_start(self, group: int, attached: Attached) -> int | None:
+        """A unit that warned while initialising in this copy alone, or in the first alone."""
+        if not self._at_start or attached.warned is None:
+            return None
+        return min(self._at_start[group].symmetric_difference(attached.warned), default=None)
+
+    def take(self, group: int, outputs: Outputs) -> None:
+        """Of a block of new rows."""
+        self._groups[group].put(outputs.first_step, outputs.count, self._bits(group, outputs.warned))
+
+    def difference(self, group: int, outputs: Outputs) -> tuple[int, int] | None:
+        """Of a repeated block: the first unsaved step that warned in one copy alone, and its unit."""
+        first = max(outputs.first_step, self._last_step + 1)
+        if (count := outputs.first_step + outputs.count - first) <= 0:
+            return None
+        known, bits = self._groups[group].get(first, count), self._bits(group, outputs.warned)
+        skipped, found = first - outputs.first_step, []
+        for unit in known.keys() | bits.keys():
+            if unlike := (known.get(unit, 0) ^ (bits.get(unit, 0) >> skipped)) % (1 << count):
+                found.append((first + (unlike & -unlike).bit_length() - 1, unit))
+        return min(found, default=None)
+
+    def write_drafts(self, last_step: int) -> None:
+        """Call it before the rows up to this step are appended as drafts."""
+        first = self._last_step + 1
+        packed = (pack(steps.get(first, max(last_step + 1 - first, 0))) for steps in self._groups)
+        groups = {group: warned for group, warned in enumerate(packed) if warned}
+        if (drafted := _Drafted(first * bool(groups), groups)) != self._drafted:
+            self._drafted = drafted
+            self._log.append(Kind.DRAFT_WARNINGS, 0, msgspec.msgpack.encode(drafted))
 
     def write(self, last_step: int) -> None:
-        """Call it before the rows up to this step are appended."""
+        """Call it before the rows up to this step are appended as saved ones."""
         first, units = self._last_step + 1, dict(self._units)
         if last_step >= first:
             self._last_step = last_step

@@ -42,7 +42,7 @@ class Run:
 
     def __init__(self):
         self.oracle = self.columns = self.end = None
-        self.saved_step = self.shown_step = -1
+        self.saved_step = self.shown_step = self.drafted_step = -1
         self.shown_ended = self.cancelled = False
 
 
@@ -53,6 +53,8 @@ class Checker(checker.Checker):
         self.runs = defaultdict(Run)
         self.started_runs = set()
         self.furthest_steps = Counter()  # that any real instance of a unit has taken
+        self._takers = defaultdict(set)  # by unit and step: each instance, and its ancestor from step 0
+        self._lines = {}  # by such an ancestor: the line that has snapshots of it
         self.shared_tables = set()  # their logs
         self._unopened = set()  # runs that had to wait, until the directory lets them start
         self._batches = set()
@@ -76,7 +78,7 @@ class Checker(checker.Checker):
         if unit not in oracle.misled:
             oracle.misled |= loop_of(oracle.scenario, unit)
 
-    def unit_steps(self, unit, step, inputs):
+    def unit_steps(self, unit, step, inputs, taker):
         """Returns whether the inputs are lockstep's, as they must be unless the unit was misled."""
         oracle = self.oracles[unit]
         self.furthest_steps[unit] = max(self.furthest_steps[unit], step)
@@ -86,12 +88,22 @@ class Checker(checker.Checker):
             if value != right:
                 require(unit in oracle.misled, f"{unit} took step {step} on {name} = {value}, not {right}")
                 return False
+        self._takers[unit, step].add(taker)
         return True
 
-    def snapshot_stored(self, run, step):
-        require(
-            step <= self.runs[run].saved_step, f"the vault got a snapshot of {run} at unsaved step {step}"
-        )
+    def snapshot_stored(self, name, step, line, ancestor):
+        run = self.runs[name]
+        in_log = step <= max(run.saved_step, run.drafted_step)
+        require(in_log, f"the vault got a snapshot of {name} at step {step}, which its log lacks")
+        require(self._lines.setdefault(ancestor, line) == line, f"two lines of {name} share an ancestor")
+
+    def _check_takers(self, name, steps, is_finished=False):
+        for unit in self.runs[name].oracle.scenario.units:
+            for step in steps:
+                takers = self._takers[unit, step]
+                require(step == 0 or len(takers) > 1, f"{name} saved step {step} of only one copy of {unit}")
+                ancestors = {ancestor for _, ancestor in takers}
+                require(not is_finished or len(ancestors) > 1, f"{name} finished with one line of {unit}")
 
     # Logs
 
@@ -129,6 +141,9 @@ class Checker(checker.Checker):
             first, last = self._compare(log, record.data)
             require(first == run.saved_step + 1, f"{log} saved step {first} after {run.saved_step}")
             run.saved_step = last
+            self._check_takers(log, range(first, last + 1))
+        elif record.kind == Kind.DRAFT_ROWS:
+            _, run.drafted_step = self._compare(log, record.data)
         elif record.kind == Kind.END:
             run.end = msgpack.decode(record.data, type=RunStatus)
             self._check_end(log, run)
@@ -164,6 +179,7 @@ class Checker(checker.Checker):
         state = "failed" if oracle.culprits else "finished"
         right = (end.state, end.saved_step) == (state, oracle.last_step)
         require(right, f"{told}, but should have {state} at {oracle.last_step}")
+        self._check_takers(name, range(1, end.saved_step + 1), state == "finished")
         if oracle.culprits:
             words = end.error.replace(",", " ").replace(".", " ")
             named = any(f'"{unit}"' in words for unit in oracle.culprits)

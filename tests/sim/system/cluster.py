@@ -205,21 +205,14 @@ class Host(stepping.Host):
             self.after(3 * self.world.streams["vault", self.name].random(), done, None)
         else:
             super().fetch(run, group, at_most_step, to, origin, self._in_process(done))
-            shared = (
-                "/second/" in run and to in self.files and self._ancestor(to) in self.world.first_ancestors
-            )
-            require(not shared, f"{run} has an image that descends from the first computation")
 
     def _ancestor(self, file):
         """The instance that began at step 0."""
         return pickle.loads(self.files[file])[0][0].ancestor
 
     def store(self, run, group, step, file, origin, done):
-        name, is_second, _ = run.partition("/second/")
-        if not run.endswith("/sample"):  # no copy goes on from that
-            self.world.checker.snapshot_stored(name, step)
-        if not is_second:
-            self.world.first_ancestors.add(self._ancestor(file))
+        name, _, line = run.partition("/line/")
+        self.world.checker.snapshot_stored(name, step, line, self._ancestor(file))
         if self.world.vault_is_down:
             self.discard(file)
             self.after(3 * self.world.streams["vault", self.name].random(), done, None)
@@ -238,7 +231,6 @@ class Cluster(front.Cluster):
     """It has the verbs that `sim.faults` uses."""
 
     def __init__(self, seed, brokers, replicas, witness):
-        self.first_ancestors = set()
         self.checker = Checker([], replicas // 2 + 1)
         self.vault_is_down = False
         self.chances = {}  # of each way in which models misbehave; see models.py

@@ -89,6 +89,7 @@ class WatchedGroup(toys.ToyGroup):
         super().__init__(spec, host.files, self._flaw)
         self._cluster, self._slice_steps = host.world, host.slice_steps
         self._random = host.world.streams["model", spec.units[0].name]
+        self._instance = object()
         self._real, self._wrong_step, self._is_restored = True, None, False
 
     def _chance(self, mishap):
@@ -114,10 +115,11 @@ class WatchedGroup(toys.ToyGroup):
     def _set(self, inputs, k):
         super()._set(inputs, k)
         if k and self._real:
+            taker = self._instance, self.toys[0].ancestor
             for toy, unit in zip(self.toys, self.spec.units, strict=True):
                 taken = (f.variable for f in unit.feeds if not f.inside and f.cell != UNCONNECTED)
                 given = {name: toy.inputs[name] for name in taken if k % unit.stride == 0}
-                if not self._cluster.checker.unit_steps(unit.name, k, given) and self._chance("choke"):
+                if not self._cluster.checker.unit_steps(unit.name, k, given, taker) and self._chance("choke"):
                     toy.parameters = {**toy.parameters, self._random.choice(FAILURES): k}
 
     def advance(self, inputs, count, budget_s, what="step"):
@@ -157,7 +159,7 @@ class WatchedGroup(toys.ToyGroup):
         self._may_go_wrong()
 
     def _may_go_wrong(self):
-        """In a step that no copy has taken, so only an audit can tell."""
+        """In a step that no copy has taken, so no comparison with the log can tell."""
         if self._is_restored and self.purity_problem and self._chance("go wrong later"):
             furthest_step = self._cluster.checker.furthest_steps[self.spec.units[0].name]
             self._wrong_step = furthest_step + self._random.choice([1, 1, 2, 5, 20])

@@ -24,7 +24,7 @@ TIDY_S = 20.0
 MIXED_FROM = 1_000_000  # seeds from here on have units' own steps, same-step connections, means and events
 IMAGES_FROM = 2_000_000  # and from here on, most hosts have images
 PURE_FROM = 6_000_000  # and from here on, most of those watch for purity
-TWICE = range(6_500_000, 7_000_000)  # but in these, they take no samples
+
 
 # Short runs reach the code behind these limits only if the limits are small.
 SMALL_LIMITS = {
@@ -40,7 +40,7 @@ SMALL_LIMITS = {
     "convoy.master.scouts.window._FIRST_STEPS": 16,
     "convoy.master.scouts.account._LEAST_REST": 4,
     "convoy.master.copies.supervisor._MOVE_S": 3.0,
-    "convoy.master.copies.supervisor._STANDBY_FROM_S": 0.0,
+    "convoy.master.copies.supervisor._FAR_BEHIND_S": 0.0,
     "convoy.wire.formats.packed_batch._SHARED_FROM_BYTES": 0,
     "convoy.host.snapshots.schedule._ORIGIN_FROM_BYTES": 0,
     "convoy.host.snapshots.schedule.WHOLE_BYTES": 0,
@@ -48,11 +48,11 @@ SMALL_LIMITS = {
     "convoy.host.copy._OUTLOOK_S": 1.0,
 }
 REPEAT_LIMITS = {
-    "convoy.master.copies.repeats._EARLY_FROM_S": 0.0,
-    "convoy.master.copies.trailing._TRAIL_STEPS": 4,
-    "convoy.master.copies.repeats._WINDOW_BYTES": 1000,
+    "convoy.master.copies.seconds._TWIN_FROM_S": 1e-9,
+    "convoy.master.copies.seconds._BLOCK_STEPS": 8,
+    "convoy.master.saver._DRAFT_AFTER_S": 0.3,
 }
-SNAPSHOT_MODULES = ["master.copies.supervisor", "host.snapshots.schedule"]
+SNAPSHOT_MODULES = ["master.copies.roster", "master.copies.seconds", "host.snapshots.schedule"]
 # The moments at which a fault is most likely to fall between two halves of something.
 AMBUSHED = [
     "Reserve", "Reserved", "Declined", "Start", "Reading", "Attach", "Attach", "Attached", "Failed", "Failed",
@@ -79,7 +79,7 @@ class Story(Faults):
         self.leaving = set()  # the brokers that the operator is replacing
         self.batches = 0
         self.mixes, self.has_images = seed >= MIXED_FROM, seed >= IMAGES_FROM
-        self.has_pure, self.computes_once = seed >= PURE_FROM, seed not in TWICE
+        self.has_pure = seed >= PURE_FROM
         self.limits = self.some_of(SMALL_LIMITS, 0.5) | self.some_of(REPEAT_LIMITS, 0.6)
         self.waits = seed >= admission.WAITING_FROM
         self.limits |= admission.limits(seed)
@@ -139,7 +139,7 @@ class Story(Faults):
             self.hosts[name] = host = Host(self.cluster, name, interface, round_trip_s, **settings)
             host.has_images = self.has_images and interface.exact_state and random.random() < 0.85
             host.is_pure = self.has_pure and random.random() < 0.9
-            host.computes_once = self.computes_once
+            host.is_open = not host.has_images
             host.slice_steps, host.slice_s = random.choice([(200, 0.002), (20, 0.2), (5, 0.1), (5, 0.2)])
             self.note(f"{name}: {settings}, scouts {interface.scouts}, exact_state {interface.exact_state}")
 

@@ -18,7 +18,7 @@ from sim.faults import WIDER_FROM
 from sim.seeds import failure
 from sim.system.checker import Checker
 from sim.system.cluster import Host
-from sim.system.story import IMAGES_FROM, MIXED_FROM, PURE_FROM, TWICE, Story
+from sim.system.story import IMAGES_FROM, MIXED_FROM, PURE_FROM, Story
 
 SEEDS = 200
 
@@ -30,8 +30,7 @@ SEEDS = 200
         *range(WIDER_FROM, WIDER_FROM + 30, 10),
         *range(MIXED_FROM, MIXED_FROM + 30, 10),
         *range(IMAGES_FROM, IMAGES_FROM + 30, 10),
-        *range(PURE_FROM, PURE_FROM + 20, 10),
-        *TWICE[:20:10],
+        *range(PURE_FROM, PURE_FROM + 40, 10),
         *range(WAITING_FROM, WAITING_FROM + 20, 10),
     ],
 )
@@ -66,6 +65,7 @@ def violations(seeds=3000, aim=lambda story: None, passed_over=TimeoutError):
     ("plant", "words"),
     [
         (plants.no_fsync, "synced copies"),
+        (plants.one_copy_is_enough, "only one copy"),
         (plants.an_input_one_step_late, "took step"),
         (plants.every_copy_is_decided_afresh, "answered in two ways"),
     ],
@@ -161,7 +161,7 @@ def test_a_run_that_starts_before_it_is_opened_is_caught(monkeypatch):
     ("plant", "aim"),
     [
         (plants.no_merge_at_start, swapping_disks),
-        (plants.unconfirmed_rows_are_released, flawed_snapshots),
+        (plants.a_restored_copy_gives_new_rows, flawed_snapshots),
         (plants.no_fencing, pausing_brokers),
         (plants.no_fencing_at_hosts, stranding_masters),
     ],

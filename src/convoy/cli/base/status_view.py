@@ -34,7 +34,7 @@ def headline(runs: Sequence[RunStatus], unlisted: Unlisted | None = None) -> str
 
 
 def share_saved(run: RunStatus) -> float:
-    return max(run.saved_step or 0, 0) / max(run.steps, 1)
+    return max(run.reached_step or 0, 0) / max(run.steps, 1)
 
 
 def by_urgency(runs: Sequence[RunStatus]) -> list[RunStatus]:
@@ -168,8 +168,11 @@ def _progress(run: RunStatus) -> str:
     if run.saved_step is None:
         return "the saved step is unknown until a majority of the run's brokers answers"
     if run.saved_step < 0:
-        return f"none of its {run.steps:,} steps is saved"
-    text = f"step {run.saved_step:,} of {run.steps:,} saved"
+        text = f"none of its {run.steps:,} steps is saved"
+    else:
+        text = f"step {run.saved_step:,} of {run.steps:,} saved"
+    if run.state not in ENDED and (run.computed_step or 0) > max(2 * run.saved_step, 0):
+        text += f", {run.computed_step:,} computed once"
     if run.confirmed_step is not None:
         text += f" (results end at step {run.confirmed_step:,}, the last that is confirmed)"
     if (left_s := times_left_s([run])[0]) is not None:

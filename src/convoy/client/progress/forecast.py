@@ -155,11 +155,11 @@ def _shared_limits(runs: Sequence["_Run"], conditions: Conditions, now_s: float)
 
 def _measured_step_s(run: RunStatus, left_s: float | None) -> float | None:
     """The time of a step: in the rest of a running run, or else so far."""
-    saved = max(run.saved_step or 0, 0)
-    if left_s and saved < run.steps:
-        return (left_s - run.repeating_s) / (run.steps - saved)
-    if (took_s := run.took_s()) is not None and saved:
-        return took_s / saved
+    reached = max(run.reached_step or 0, 0)
+    if left_s and reached < run.steps:
+        return (left_s - run.repeating_s) / (run.steps - reached)
+    if (took_s := run.took_s()) is not None and reached:
+        return took_s / reached
     return 1 / run.steps_per_s if run.steps_per_s and not run.is_starting else None
 
 
@@ -186,7 +186,7 @@ class _Run:
         self.steps_left = self.steps_to_repeat = self.steps
         if status:
             self.steps_to_repeat = 0 if status.state in ENDED else status.steps - (status.repeated_step or 0)
-            self.steps_left = 0 if status.state in ENDED else status.steps - max(status.saved_step or 0, 0)
+            self.steps_left = 0 if status.state in ENDED else status.steps - max(status.reached_step or 0, 0)
         stands_still = status and (status.state == "stalled" or status.pause)
         self.remaining_s = None if stands_still else self.steps_left * self.step_s
         if self.remaining_s and not self.measured_s:

@@ -70,10 +70,10 @@ def times_left_s(runs: Sequence[RunStatus]) -> list[float | None]:
             pace = mean if (run.started_at or 0) > first_at + _AHEAD_S else None
         if (earlier := forerunners.get(run.batch)) and is_young(run):
             pace = earlier.steps_per_s if (run.started_at or 0) > earlier.first_ended_at else pace
-        if run.state == "running" and run.saved_step is not None and pace:
-            times_s[index] = (run.steps - run.saved_step) / pace
+        if run.state == "running" and run.reached_step is not None and pace:
+            times_s[index] = (run.steps - run.reached_step) / pace
             if run.uncrowded_steps_per_s:
-                left, done = run.steps - run.saved_step, max(run.saved_step, 0) / max(run.steps, 1)
+                left, done = run.steps - run.reached_step, max(run.reached_step, 0) / max(run.steps, 1)
                 crowded[index] = Crowded(left, pace, max(pace, run.uncrowded_steps_per_s), done)
     if not any(run.state == "queued" for run in runs):  # or they would take the room of those that end
         for index, end_s in zip(crowded, ends_s(list(crowded.values())), strict=True):
@@ -83,7 +83,7 @@ def times_left_s(runs: Sequence[RunStatus]) -> list[float | None]:
 
 def is_young(run: RunStatus) -> bool:
     """Whether like runs that have finished say more about it than its own pace does."""
-    return run.state not in ENDED and (run.saved_step or 0) < _YOUNG_SHARE * run.steps
+    return run.state not in ENDED and (run.reached_step or 0) < _YOUNG_SHARE * run.steps
 
 
 def queue_remaining_s(runs: Sequence[RunStatus], now_s: float) -> float | None:
@@ -123,7 +123,7 @@ def _places(runs: Sequence[RunStatus], now_s: float) -> int:
 
 
 def _steps_left(runs: Sequence[RunStatus]) -> int:
-    return sum(run.steps - max(run.saved_step or 0, 0) for run in runs if run.state not in ENDED)
+    return sum(run.steps - max(run.reached_step or 0, 0) for run in runs if run.state not in ENDED)
 
 
 def overview(

@@ -50,11 +50,11 @@ class Pilot:
     @property
     def is_done(self) -> bool:
         """It will save no more rows."""
-        return self.status.state in ENDED or self.status.is_repeating
+        return self.status.state in ENDED or self.is_whole
 
     @property
     def is_whole(self) -> bool:
-        return self.status.state == "finished" or self.status.is_repeating
+        return self.status.state == "finished" or self.status.saved_step == self.status.steps
 
     def step_in(self, time_s: float) -> float:
         return self.step + self.steps_per_s * time_s * (not self.is_done)

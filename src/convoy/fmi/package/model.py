@@ -64,8 +64,12 @@ class Access(Struct, frozen=True, omit_defaults=True):
     unconfined: bool = False  # it may run where namespaces are refused
     images: bool = True  # it lives in a runner if it is contained
     date_days: int = DATE_DAYS  # how old a date a new run may show it
-    compute_once: bool = False  # if it is pure
     absent: tuple[str, ...] = ()  # servers that they may look for in vain, as sandbox/calls.py names them
+
+    @property
+    def reaches_out(self) -> bool:
+        """Whether what an instance does can outlast it, or be felt by others."""
+        return bool(self.shared_paths or self.forward or self.network == "host")
 
 
 class Model(Struct, frozen=True, omit_defaults=True):

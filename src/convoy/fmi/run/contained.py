@@ -35,7 +35,7 @@ class _Note(msgspec.Struct, array_like=True):
     identity: bytes
     step: int
     input_sum: int
-    memory_note: int | None
+    unused: int | None
     memory_sum: int | None = None  # of a pure group
 
 
@@ -83,7 +83,7 @@ class ContainedGroup(Group):
 
     def save(self, path: Path) -> int:
         try:
-            note = _Note(self._identity, self.step, self.input_sum, self.memory_note)
+            note = _Note(self._identity, self.step, self.input_sum, None)
             note.memory_sum = None if self.purity_problem else self._home.memory_sum()
             self._home.write_image(msgspec.msgpack.encode(note), path)
         except NoImage as error:
@@ -99,7 +99,7 @@ class ContainedGroup(Group):
         self._home.restore(path, contents)
         if not self.purity_problem and (note.memory_sum is None or note.memory_sum != self.memory_sum()):
             raise Refused(f"{path}: the restored memory is not that of which the image was taken")
-        self._loop.step, self.input_sum, self.memory_note = note.step, note.input_sum, note.memory_note
+        self._loop.step, self.input_sum = note.step, note.input_sum
         self._loop.share_progress(self._progress_fd)
 
     def close(self) -> None:

@@ -51,7 +51,6 @@ class Group:
 
     has_images = False  # so what `restore` gives may be wrong
     input_sum = 0  # its caller's note of the inputs so far, which an image keeps
-    memory_note: int | None = None  # likewise, of what `memory_sum` has given
 
     def __init__(
         self,
@@ -164,10 +163,6 @@ class Group:
     def purity_problem(self) -> str | None:
         """What but its inputs may have reached it. It is for its models' owner."""
         return "it is open"
-
-    def memory_sum(self) -> int | None:
-        """Only a pure group has one."""
-        return None
 
     def begin_scouting(self, window: Window) -> None:
         """Sets a sealed copy to work. The real units may take steps meanwhile."""

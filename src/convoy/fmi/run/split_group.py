@@ -76,7 +76,6 @@ class SplitGroup:
     scouts_off = "its models need a process each, and a scout is a copy of one"
     awaited_scout = untroubled_scout = None
     purity_problem = "its models need a process each"
-    memory_note: int | None = None
 
     def __init__(
         self,
@@ -111,9 +110,6 @@ class SplitGroup:
     @property
     def has_ended(self) -> bool:
         return any(each.group.has_ended for each in self._parts)
-
-    def memory_sum(self) -> None:
-        """It is never pure."""
 
     def doubts(self) -> tuple[tuple[int, ...], tuple[int, ...]]:
         unread: list[int] = []

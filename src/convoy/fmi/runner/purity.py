@@ -13,7 +13,6 @@ import re
 import resource
 from collections.abc import Container
 from contextlib import suppress
-from functools import cache
 from pathlib import Path
 
 import xxhash
@@ -90,14 +89,6 @@ def this_host() -> int:
     umask = re.findall(r"Umask:.*", Path("/proc/self/status").read_text())
     facts = continuity.this_cpu(), os.uname().release, os.getuid(), os.getgid(), umask
     return xxhash.xxh3_64_intdigest(str([*facts, *map(resource.getrlimit, kinds)]).encode())
-
-
-@cache
-def likeness() -> int:
-    """Hosts that agree in this are likely to agree in a pure runner's memory. Never 0."""
-    libraries = Path("/etc/ld.so.cache")  # ld.so maps it
-    facts = this_host(), environment(), libraries.is_file() and libraries.stat().st_size
-    return xxhash.xxh32_intdigest(ascii(facts).encode()) | 1
 
 
 def hosts_obstacle() -> str | None:

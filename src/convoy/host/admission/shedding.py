@@ -34,7 +34,7 @@ class Burden:
 
     gauge: Gauge
     first: bool  # of its group
-    second: bool = False  # it computes saved rows again, and would have to begin afresh elsewhere
+    second: bool = False  # it only computes rows again
     move_s: float = 0.0  # how long a copy from step 0 would take to catch up
     has_scouted: bool = False
     named_s: float = float("-inf")
@@ -49,9 +49,7 @@ class Burden:
 
     def may_leave(self, now_s: float, excess_s: float) -> bool:
         worthwhile = self.gauge.cores >= _LEAST_CORES and self.move_s < max(_DEAREST_S, excess_s)
-        return (
-            worthwhile and not self.second and self.gauge.measured_s > 0 and now_s >= self.named_s + _AGAIN_S
-        )
+        return worthwhile and self.gauge.measured_s > 0 and now_s >= self.named_s + _AGAIN_S
 
 
 class Shedding:

@@ -37,9 +37,7 @@ class Create(Message):
     models: list[Model]
     restores: bool  # its turn begins only after a Restore
     run: str = ""
-    is_second: bool = False
     is_bare: bool = False  # an image follows, so no model is loaded or initialised
-    sample_path: str = ""  # for the image at which its stretch begins, if it is pure then
 
 
 class Restore(Message):
@@ -75,13 +73,6 @@ class Saved(Message):
     problem: str = ""  # why it could not
 
 
-class Sampled(Message):
-    """That image has been written."""
-
-    step: int
-    size_bytes: int
-
-
 class Broke(Message):
     """A failure, with the words that stay on this host."""
 
@@ -104,9 +95,7 @@ class Opened(Message):
 
 
 ToWorker = Create | Restore | Exchange | Attach | Inputs | Guess | Save | Hold
-FromWorker = (
-    Reading | Initialised | Attached | Outputs | Scouted | Saved | Sampled | Broke | Opened | WarningText
-)
+FromWorker = Reading | Initialised | Attached | Outputs | Scouted | Saved | Broke | Opened | WarningText
 
 
 def frame(message: Message) -> bytes:

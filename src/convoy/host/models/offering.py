@@ -5,13 +5,15 @@ from collections.abc import Callable, Sequence
 from msgspec import structs
 
 from convoy.errors import Refused
-from convoy.fmi.runner import purity
 from convoy.fmi.sandbox import confinement
 from convoy.host.models.unpacked import Prepared
 from convoy.host.owner.config import HostConfig, Rules, chosen, least
 from convoy.scenario.model.interface import PROBED_STEPS, Interface
 from convoy.wire.messages.access_policy import Terms, narrowed
 from convoy.wire.messages.hosting import Limits, Offered
+
+# A scout that differs from its model can mislead the loop's real units, until they are rebuilt.
+REACHES_OUT = "it has a server, the host's network or a shared path, where a wrong step could not be undone"
 
 
 class Narrowing:
@@ -39,6 +41,7 @@ def offer_of(
         raise Refused(confinement.meeting_advice(name, prepared.meeting))
     model = prepared.model
     is_vouched_for = chosen(config.exact_state, name) and prepared.restores
+    scouts_problem = prepared.scouts_problem or (REACHES_OUT if model.access.reaches_out else None)
     interface = Interface(
         supplier=config.supplier,
         name=name,
@@ -51,8 +54,8 @@ def offer_of(
         version=model.version,
         description=model.description,
         timing=model.timing,
-        scouts=chosen(config.scouts, name) and not prepared.scouts_problem,
-        scouts_problem=prepared.scouts_problem if chosen(config.scouts, name) else None,
+        scouts=chosen(config.scouts, name) and not scouts_problem,
+        scouts_problem=scouts_problem if chosen(config.scouts, name) else None,
         exact_state=model.is_contained or is_vouched_for,
         loadable=prepared.loadable,
         fails_at_once=prepared.fails_at_once,
@@ -69,5 +72,15 @@ def offer_of(
     costs = prepared.step_cost_s, prepared.memory_bytes
     stop_s = PROBED_STEPS * model.default_step_s * (prepared.start == "told_stop")
     limits = Limits(rules.seats, rules.instances, rules.host_seats)
-    likeness = purity.likeness() if model.is_pure and model.access.compute_once and config.shares_vault else 0
-    return Offered(interface, *costs, current, seats, shared_seats, prepared.start, stop_s, limits, likeness)
+    return Offered(
+        interface,
+        *costs,
+        current,
+        seats,
+        shared_seats,
+        prepared.start,
+        stop_s,
+        limits,
+        model.is_contained,
+        model.access.reaches_out,
+    )

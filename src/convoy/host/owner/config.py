@@ -76,10 +76,8 @@ class Policy(Struct, frozen=True):
     unconfined: bool | None = None  # it runs without namespaces where the machine refuses them
     images: bool | None = None  # false keeps a contained model out of runners; see docs/snapshots.md
     date_days: Annotated[int, Meta(ge=0, le=1_000_000)] | None = None  # how old a date a rerun may inherit
-    # Repeats only a sixteenth of a pure model's steps, which saves over a third of all CPU. Off, as a host
-    # that computes wrongly for a moment then gives a finished run. Set it for studies that nobody signs off.
-    # See journal/pure.md.
-    compute_once: bool | None = None
+    warnings: bool | None = None  # false: they stay on this host, and two copies need not agree in them
+    compute_once: bool | None = None  # of 0.6.0. It is ignored, with a note
 
     def access(self) -> Access:
         for key, listed in ("forward", self.forward), ("absent", self.absent):
@@ -93,7 +91,6 @@ class Policy(Struct, frozen=True):
             bool(self.unconfined),
             self.images is not False,
             DATE_DAYS if self.date_days is None else self.date_days,
-            bool(self.compute_once),
             absent=tuple(map(_absent_server, self.absent or ())),
         )
 

@@ -13,8 +13,8 @@ _MARGIN = 2.0  # times what starting again should take, since that is only an es
 class LateRestore:
     """Watches the vault on behalf of one replaying copy."""
 
-    def __init__(self, place: Reserve, at_most_step: int, shell: Shell) -> None:
-        self._place = place
+    def __init__(self, place: Reserve, series: str, at_most_step: int, shell: Shell) -> None:
+        self._place, self._series = place, series
         self._shell = shell
         self._began_s = shell.now_s()
         self._snapshot_step = at_most_step  # until the vault has said
@@ -31,7 +31,7 @@ class LateRestore:
             return False
         if not self._answered and not self._asking:
             self._asking = True
-            self._shell.find(place.run, place.group, self._snapshot_step, self._note_answer)
+            self._shell.find(self._series, place.group, self._snapshot_step, self._note_answer)
         return self._answered
 
     def _note_answer(self, step: int | None) -> None:

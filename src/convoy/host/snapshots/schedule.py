@@ -28,6 +28,11 @@ _ORIGIN_FROM_BYTES = 16 << 20  # of a copy's memory
 _HOLD_UP_S = 10.0  # a large snapshot holds up the host's others for so long while its step is not saved
 
 
+def series_of(run: str, line: int) -> str:
+    """The name under which the vault has the snapshots of one line of a run's groups."""
+    return f"{run}/line/{line}" if line else run
+
+
 class State(Enum):
     """A snapshot goes from IDLE through WRITING, UNSAVED and STORING back to IDLE."""
 
@@ -58,16 +63,15 @@ class Snapshotting:
         allowed: bool,
         send: Callable[[Save], None],
         held_step: int = 0,
+        line: int = 0,
     ) -> None:
         self.cost = RecoveryCost(place.spec, config, shell.transfer_s)
         self.allowed = allowed
-        self.is_second = False
-        self.stored: set[str] = set()  # the names under which it has sent any to the vault
+        self.series = series_of(place.run, line)
+        self.has_stored = False  # it has sent one to the vault
         self.sends_deltas = False  # of its large snapshots, so they hold up no others
         self._place = place
-        self._series: str | None = place.run  # under which name the vault has them, if it is to take any
         self._shell = shell
-        self._shares_vault = config.shares_vault
         self._send = send
         self._state = State.IDLE
         self._file: Path | None = None  # while FETCHING, WRITING or UNSAVED
@@ -75,7 +79,6 @@ class Snapshotting:
         self._on_written: Callable[[Saved], None] = lambda saved: None
         self._has_warned = False
         self._held_step = held_step
-        self._role_step = 0  # no earlier state is stored
         self.wants_origin = allowed and place.memory_bytes >= _ORIGIN_FROM_BYTES
         self._origin: Path | None = None
         # The vault keeps two. They lie a margin apart, so that one of them can always be restored.
@@ -84,28 +87,6 @@ class Snapshotting:
     @property
     def writing(self) -> bool:
         return self._state in (State.ORIGIN, State.WRITING)
-
-    @property
-    def is_taking(self) -> bool:
-        return self.allowed and self._series is not None
-
-    def keep_apart(self, line: int | None) -> None:
-        """For a new second copy, which must owe nothing to a first. With no `line` it takes no snapshots."""
-        if self._place.is_early and not self._shares_vault:
-            line = None  # it is all that a death would leave, and a restored copy cannot stand in
-        self.is_second, self._series = True, None if line is None else f"{self._place.run}/second/{line}"
-
-    def change_role(self, is_second: bool, held_step: int) -> None:
-        """One that stands in takes none until its new rows are saved, and so its new role is too."""
-        if self.is_second:
-            self.forget()
-        self.is_second, self._series = is_second, None if is_second else self._place.run
-        self._not_before_step = self._role_step = held_step + SNAPSHOT_MARGIN_STEPS
-
-    def forget(self) -> None:
-        """Deletes a second copy's own."""
-        if self.is_second and self._series:
-            self._shell.forget(self._series, self._place.group)
 
     @property
     def may_have_any(self) -> bool:
@@ -128,9 +109,8 @@ class Snapshotting:
     def is_due(self, replays: SharedReplays, budget_s: float, now_s: float) -> bool:
         uncovered_s = self.cost.uncovered_s
         rested = now_s >= self._not_before_s and self.cost.step >= self._not_before_step
-        budget_s /= _REPLAY_SHARE if self.is_second else 1.0  # no saving waits for it
         behind = uncovered_s > _LEAST_REPLAY_S and replays.shared_s(uncovered_s) > budget_s
-        is_free = self.is_taking and self._state is State.IDLE
+        is_free = self.allowed and self._state is State.IDLE
         return is_free and rested and behind and self._is_worthwhile(replays)
 
     def is_under_way(self, now_s: float) -> bool:
@@ -159,9 +139,7 @@ class Snapshotting:
                     self.cost.fetch_bytes = size_bytes or 0
                     done(None if size_bytes is None else file)
 
-            self._shell.fetch(
-                self._series or place.run, place.group, at_most_step, file, self._origin, fetched
-            )
+            self._shell.fetch(self.series, place.group, at_most_step, file, self._origin, fetched)
 
         self.keep_origin(begin)
 
@@ -193,14 +171,11 @@ class Snapshotting:
         self._on_written(saved)
 
     def note_saved(self, saved_step: int) -> None:
-        """Only a saved step's state goes to the vault: an unsaved one may rest on a scout's mistake."""
+        """Only the state of a step in the log goes to the vault: another may rest on a scout's mistake."""
         self.cost.saved_step, written, file = saved_step, self._written, self._file
         if self._state is not State.UNSAVED or written.step > saved_step:
             return
         assert file
-        if not self._series or written.step < self._role_step:
-            self._discard()
-            return
         self._state, self._file = State.STORING, None
 
         def stored(fetch_bytes: int | None, is_delta: bool = False) -> None:
@@ -212,8 +187,8 @@ class Snapshotting:
                 self.cost.note_stored(written.step, written.stepped_s, fetch_bytes)
                 self._not_before_step = written.step + SNAPSHOT_MARGIN_STEPS
 
-        self.stored.add(self._series)
-        self._shell.store(self._series, self._place.group, written.step, file, self._origin, stored)
+        self.has_stored = True
+        self._shell.store(self.series, self._place.group, written.step, file, self._origin, stored)
 
     def _discard(self) -> None:
         if self._file:
@@ -234,8 +209,8 @@ def take_due(
     Large ones that go whole are uploaded one at a time. Each is written only when it is next, lest it age.
     """
     budget_s = _REPLAY_SHARE * config.recovery_target_s
-    all_bytes = sum(copy.cost.fetch_bytes for copy in copies if not copy.is_second)
-    small_bytes = sum(copy.cost.fetch_bytes for copy in copies if not (copy.is_large or copy.is_second))
+    all_bytes = sum(copy.cost.fetch_bytes for copy in copies)
+    small_bytes = sum(copy.cost.fetch_bytes for copy in copies if not copy.is_large)
     large = []
     for copy in copies:
         copy.cost.rival_bytes = all_bytes if copy.is_large else small_bytes
@@ -245,4 +220,4 @@ def take_due(
             copy.take(replays)
     due = [copy for copy in large if copy.is_due(replays, budget_s, now_s)]
     if due and not any(copy.is_under_way(now_s) for copy in large):
-        max(due, key=lambda copy: (not copy.is_second, copy.cost.uncovered_s)).take(replays)
+        max(due, key=lambda copy: copy.cost.uncovered_s).take(replays)

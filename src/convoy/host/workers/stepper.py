@@ -1,8 +1,8 @@
-"""A worker's logic: initialise one group, step it through the blocks that arrive, and keep unsaved rows."""
+"""A worker's logic: initialise one group, step it, and keep its rows until the log has them."""
 
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from itertools import zip_longest
 from pathlib import Path
 from zlib import crc32
@@ -19,7 +19,6 @@ from convoy.host.base.worker_messages import (
     Hold,
     Initialised,
     Restore,
-    Sampled,
     Save,
     Saved,
     ToWorker,
@@ -45,7 +44,6 @@ from convoy.wire.messages.stepping import (
 _SLICE_S = 0.02  # rows are sent, and new messages read, at least this often between steps
 _RESEND_BYTES = 256 << 10
 _RESEND_GROWTH = 3
-_LEAST_STRETCH_S = 0.005  # below this, a sample costs about as much as a whole second computation
 
 
 class Stepper:
@@ -68,12 +66,10 @@ class Stepper:
         self._queue: deque[Inputs | Guess] = deque()
         self._rounds: Rounds | None = None  # once it has had a guess
         self._restored_step, self._has_images = 0, False
-        self._is_second, self._worked_step = create.is_second, 0
+        self._warned_at_start: tuple[int, ...] | None = None  # until it has left initialisation
         self._snapshot_step, self._created_s = create.start.snapshot_step, cpu_s()
         self._input_sum, self._logs_sum = 0, create.start.input_sum
         self._tells_sum = self._is_held = False
-        self._stretch, self._sample_path = create.start.stretch or (), create.sample_path
-        self._is_sample = create.start.is_sample
         self._broke: Broke | None = None
         self._step_cost_s = 0.0
         self.close: Callable[[], None] = lambda: None
@@ -124,10 +120,9 @@ class Stepper:
 
     def _start(self) -> Reading:
         row = self.group.start()
-        if self._stretch and not self.group.purity_problem:
-            self.group.memory_note = self.group.memory_sum()
         self._send(Initialised(self._cpu_s() - self._created_s))
-        return Reading(self._copy, row, False, warned=self._send_warning_texts())
+        self._warned_at_start = self._send_warning_texts()
+        return Reading(self._copy, row, False, warned=self._warned_at_start)
 
     def _send_warning_texts(self) -> tuple[int, ...]:
         """Gives the units that had new ones."""
@@ -144,10 +139,7 @@ class Stepper:
             # A group that has become open may be given one of its old images.
             if path and not (type(self.group) is Group and is_image(Path(path))):
                 self._restored_step = self._snapshot_step  # so that any turn blames it, should it fail
-                own_note = self.group.memory_note
                 self.group.restore(Path(path))
-                if self._is_sample:  # so its sum also shows whether the two began alike
-                    self.group.memory_note = own_note
                 self._restored_step, self._has_images = self.group.step, self.group.has_images
                 self._keep_from(self.group.step + 1)
                 if self._has_images:
@@ -180,11 +172,8 @@ class Stepper:
     def receive(self, message: ToWorker) -> None:
         match message:
             case Attach():
-                if not self._is_second:
-                    self._worked_step = self._outputs.end - 1
-                self._is_second = message.second
-                self._inputs.keep(message.saved_step + 1)
-                self._outputs.keep(message.saved_step + 1)
+                self._inputs.keep(message.stored_step + 1)
+                self._outputs.keep(message.stored_step + 1)
                 self._begin_turn(message.turn, message.held_step, message.failed_step)
             case Inputs() | Guess():
                 if message.turn == self._turn and not self._broke:
@@ -219,7 +208,7 @@ class Stepper:
         self._queue.clear()
         first, end = self._outputs.first, self._outputs.end
         window_steps = self._rounds.windows.window_steps if self._rounds else 0
-        origin = self._has_images, not self.group.purity_problem, self._worked_step
+        origin = self._has_images, not self.group.purity_problem, self._warned_at_start
         self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step, window_steps, *origin))
         most = _RESEND_BYTES // max(self._spec.output_cells * CELL_BYTES, 1) + 1
         while first < end:
@@ -237,31 +226,8 @@ class Stepper:
             self._send(self._broke)
 
     def _send_rows(self, outputs: Outputs) -> None:
-        if not self.group.purity_problem:
-            outputs.is_pure = True
-            if self._stretch and self.group.step >= self._stretch[1]:
-                outputs.memory_sum = self.group.memory_note
+        outputs.is_pure = not self.group.purity_problem
         self._send(outputs)
-
-    def _steps_to_stretch(self) -> list[int]:
-        """A pure group stops at both its ends."""
-        ends = () if self.group.memory_note is None else self._stretch
-        return [step - self.group.step for step in ends if step > self.group.step]
-
-    def _keep_sample(self) -> None:
-        group = self.group
-        if group.step not in self._stretch or (at_step_0 := group.memory_note) is None:
-            return
-        first, last = min(self._stretch), max(self._stretch)
-        is_cheap = group.step == first and self._step_cost_s * (last - first) < _LEAST_STRETCH_S
-        if is_cheap or group.purity_problem or group.failure or group.has_ended:
-            group.memory_note = None
-        elif group.step == last:
-            now = group.memory_sum()
-            group.memory_note = None if now is None else (at_step_0 + now) % (1 << 64)
-        elif self._sample_path:
-            with suppress(Unsaved, OSError):
-                self._send(Sampled(group.step, group.save(Path(self._sample_path))))
 
     def _save(self, path: Path) -> None:
         """Copies of this process are asked for the states, so a failure costs only the snapshot."""
@@ -320,9 +286,7 @@ class Stepper:
         block.rows = unpack_rows(self._spec.input_cells, block.count, block.rows)  # at its first slice
         inputs = memoryview(block.rows)[taken * row_bytes :]
         began_s = self._cpu_s()
-        count, rows = self.group.advance(
-            inputs, min([block.count - taken, *self._steps_to_stretch()]), _SLICE_S
-        )
+        count, rows = self.group.advance(inputs, block.count - taken, _SLICE_S)
         cpu_s = self._cpu_s() - began_s
         failure, bits = self.group.failure, self.group.warned
         if missed := self._missed_server(first):  # the model may have gone on, but those steps do not count
@@ -334,8 +298,8 @@ class Stepper:
             consumed = block.rows if count == block.count else bytes(inputs[: count * row_bytes])
             if not self._add_up(first, count, consumed):
                 return
-            self._inputs.keep(block.saved_step + 1)
-            self._outputs.keep(block.saved_step + 1)
+            self._inputs.keep(block.stored_step + 1)
+            self._outputs.keep(block.stored_step + 1)
             self._inputs.put(first, count, consumed)
             self._outputs.put(first, count, rows)
             warned = None
@@ -345,7 +309,6 @@ class Stepper:
                 self._send_warning_texts()
                 warned = pack(bits)
             rows = rows if block.bulk else pack_rows(count, rows)  # the agent takes a fingerprint of those
-            self._keep_sample()
             self._send_rows(
                 Outputs(
                     self._copy,

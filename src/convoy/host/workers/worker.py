@@ -18,7 +18,6 @@ import msgspec
 from msgspec.structs import replace
 
 from convoy.fmi.package import checksums
-from convoy.fmi.probe import clocks
 from convoy.fmi.run import progress
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.scouts import thread_ids
@@ -130,20 +129,15 @@ def _await(agent: socket.socket, stepper: Stepper | None) -> bytes | None:
 
 
 def _shift(message: Create) -> int:
-    """Of its runners' addresses. Each copy has its own, unless a sample must come to the first's memory."""
-    may_be_sampled = all(model.is_pure and model.access.compute_once for model in message.models)
-    if may_be_sampled or not message.start.beginning:
+    """Of its runners' addresses. Each copy has its own, so that rows which depend on them differ."""
+    if not message.start.beginning:
         return 0
     return 1 + int.from_bytes(message.start.copy.encode()) % _SHIFTS
 
 
 def _group(message: Create, folder: Path, progress_fd: int, processes: UnitProcesses) -> Group | SplitGroup:
     models, care = message.models, (message.start.beginning or message.start).care or Care()
-    # Such a copy computes rows again, and must not draw the seed that the first one drew.
-    reads_hosts_clock = any(model.may_read_clock and not model.is_contained for model in models)
     processes.is_bare, processes.shift = message.is_bare, _shift(message)
-    if message.start.moving and not message.is_bare and reads_hosts_clock:
-        clocks.await_next_second()
     date_days = min(model.access.date_days for model in models)
     if care.date and not dates.is_believable(care.date, date_days, time.time()):
         care = replace(care, date=None)  # so a model that reads a clock gets this host's

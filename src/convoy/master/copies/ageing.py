@@ -1,27 +1,32 @@
-"""Keeps a step's two computations over a second apart, lest both draw one seed from the clock."""
+"""Keeps an open model's two computations of a step apart in time.
+
+Such a model reads its host's clock and disk. If both copies took a step at once, they could draw the same
+seed or meet the same brief trouble, and agree on a wrong row.
+"""
 
 from collections import deque
 
-AGE_S = 1.05
+APART_S = 1.05  # on hosts that have nothing in common
+FURTHER_APART_S = 2.0  # on one machine, scratch disk or shared path
 
 
 class Ageing:
-    """When a run's latest steps were released, or a group's were first given."""
+    """When a group's latest rows were first given."""
 
-    def __init__(self, age_s: float = AGE_S) -> None:
-        self.step = 0  # the last that was noted so long ago
-        self.recent_steps = 0  # those that were younger as the latest came
-        self._age_s = age_s
+    def __init__(self) -> None:
+        self._old_step = 0  # the last that is older than any copy must wait
         self._younger: deque[tuple[float, int]] = deque()
 
     def note(self, step: int, now_s: float) -> None:
         """A lower step than before means that the later ones are to be computed anew."""
         while self._younger and self._younger[-1][1] > step:
             self._younger.pop()
-        self.step = min(self.step, step)
-        if is_new := step > (self._younger[-1][1] if self._younger else self.step):
+        self._old_step = min(self._old_step, step)
+        if step > (self._younger[-1][1] if self._younger else self._old_step):
             self._younger.append((now_s, step))
-        while self._younger and self._younger[0][0] <= now_s - self._age_s:
-            self.step = self._younger.popleft()[1]
-        if is_new:
-            self.recent_steps = step - self.step
+        while self._younger and self._younger[0][0] <= now_s - FURTHER_APART_S:
+            self._old_step = self._younger.popleft()[1]
+
+    def step_at(self, time_s: float) -> int:
+        """The last that had been given by then."""
+        return next((step for at_s, step in reversed(self._younger) if at_s <= time_s), self._old_step)

@@ -2,18 +2,17 @@
 
 from __future__ import annotations
 
-from collections import Counter
+from collections import Counter, deque
 from dataclasses import dataclass, field
 
-from convoy.master.copies.ageing import AGE_S, Ageing
-from convoy.master.copies.samples import Purity
+from convoy.master.copies.ageing import Ageing
 from convoy.master.copies.table import Role
-from convoy.master.exact.marks import Marks
+from convoy.master.exact.marks import TWIN, Marks
 from convoy.master.exact.sheet import Past
 from convoy.master.placement.host import Host
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Group
-from convoy.wire.messages.stepping import Outlook
+from convoy.wire.messages.stepping import Outlook, Outputs
 
 
 @dataclass(slots=True)
@@ -29,6 +28,9 @@ class Stream:
     taken: int = 0  # the last step that it took in earlier turns. Those rows come unasked.
     resumed: bool = False  # the turn began before row 0, and with no new worker
     bulk: bool = False  # its blocks wait behind all other traffic
+    early: deque[Outputs] = field(default_factory=deque)  # a second copy's, which cannot be compared yet
+    told_step: int = -1  # the last `snapshot_step` that it was sent...
+    told_s: float = 0.0  # ...and when
 
 
 @dataclass(slots=True, eq=False)
@@ -42,20 +44,18 @@ class Copy:
     role: Role  # only the Roster changes it
     placed_s: float
     stream: Stream
+    line: int  # whose snapshots it may restore, and adds to
     outlook: Outlook | None = None  # its host's latest word on its cost
     may_restore: bool = False
     restored_step: int | None = None  # None until it has been created
     from_image: bool = False
     is_pure: bool = False  # nothing but its inputs has reached it since step 0, through any image
-    repeats: bool = False  # what it gives counts as a second computation: other copies gave those rows first
-    has_caught_up: bool = False  # of a copy that `trails`: it has come near the steps that are too young
-    is_awaited: bool = False  # of a second copy: it was started to audit a restore
-    earlier_step: int = 0  # the last whose outputs came back in an earlier turn
-    worked_step: int = 0  # of a second copy: the last that it took as the working one
+    is_twin: bool = False  # of an interim copy: it began at an image of the working copy
+    apart_s: float = 0.0  # it takes no step again sooner after the first time: see `ageing`
+    level_s: float = float("-inf")  # of a second copy: when it was last sent all that it may take
     stood_in_step: int = 0  # of a working copy: how far it had come as the second one
-    is_sample: bool = False  # of a second copy: it takes only its group's stretch
-    memory_sum: int | None = None  # of such a copy, at that stretch's end
-    is_queued: bool = False  # of a second copy: its host has not granted its place yet
+    is_queued: bool = False  # of a second copy: its host has not granted its place yet...
+    is_waiting: bool = False  # ...or it has, and the copy must not start so soon after the last
     moved: Group | None = None  # of a second copy on other platforms than its run's: its group on those
 
     @property
@@ -64,37 +64,14 @@ class Copy:
         return self.may_restore if self.restored_step is None else self.restored_step > 0
 
     @property
-    def needs_confirming(self) -> bool:
-        """Whether its new rows may be wrong. Of a restored copy, only purity rules that out."""
-        return self.from_snapshot and not self.is_pure
+    def is_unbroken(self) -> bool:
+        """Whether it is as good as a copy from step 0. Of a restored one, only purity shows that."""
+        return self.is_pure or not self.from_snapshot
 
     @property
-    def trails(self) -> bool:
-        """Whether it is an audit that also serves as the second computation of a restored copy's steps."""
-        working = self.slot.working
-        return self.role is Role.AUDIT and self.repeats and working is not None and working.from_snapshot
-
-    @property
-    def yields_to_audit(self) -> bool:
-        """Whether it is a restored copy that leaves the next step to a replay which is nearly level.
-
-        Its loop would wait for that anyway, and then a second more, until the replay might repeat the step.
-        """
-        slot = self.slot
-        if self.role is not Role.WORKING or not (self.needs_confirming and slot.marks.readers):
-            return False
-        if slot.successor and not slot.successor.trails:
-            return False  # it follows this copy, and keeps the second one from becoming the audit
-        replay = slot.successor or slot.second
-        if not (replay and replay.stream.attached):
-            return bool(replay and replay.trails)  # its new turn will tell how far it is
-        return (slot.marks.real - max(replay.stream.done, replay.stream.taken)) * slot.step_cost_s < AGE_S
-
-    @property
-    def is_level(self) -> bool:
-        """Whether it has taken every step that its group has given, or that the working copy is to take."""
-        slot = self.slot
-        return self.stream.done >= max(slot.marks.real, slot.working.stream.sent if slot.working else 0)
+    def vote(self) -> int:
+        """The line for which its rows count."""
+        return TWIN if self.is_twin else self.line
 
     @property
     def is_connected(self) -> bool:
@@ -115,8 +92,8 @@ class Suspicion:
     """A restored copy failed at this step. Its snapshot is blamed if a copy from step 0 gets past."""
 
     step: int
-    # A copy from step 0 has met trouble since, which may have been the same; or it passed earlier.
-    excused: bool = False
+    since_s: float  # an older copy may have passed before a licence server went down
+    excused: bool = False  # a copy from step 0 has met trouble since, which may have been the same
 
 
 @dataclass(slots=True)
@@ -124,8 +101,7 @@ class History:
     """What has befallen a group under this master."""
 
     lost_at: float | None = None  # the Unix time since which it is being rebuilt
-    retry_s: float = 0.0  # it gets no new working copy before this...
-    next_standby_s: float = 0.0  # ...and no standby before this
+    retry_s: float = 0.0  # it gets no new working copy before this
     refused_since_s: float | None = None  # until a copy begins a turn
     losses: int = 0  # since a copy last caught up
     lost_on: Counter[Host] = field(default_factory=Counter)  # likewise, successors included
@@ -137,7 +113,6 @@ class History:
     shunned: dict[str, float] = field(default_factory=dict)  # host: until when
     crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
     crashed_by_step: int = 0  # its worker last crashed between calls, having come so far
-    restored_until_step: int = 0  # rows up to here may stem from a restored copy that is gone
     image_failed_step: int = 0  # a copy from an image has failed there, and was given another try
     replays: bool = False  # its next copy must begin at step 0, until one has caught up
     is_open: bool = False  # it has tried to reach outside its runner, so its copies get none
@@ -146,15 +121,13 @@ class History:
 
 
 @dataclass(slots=True)
-class Repeating:
+class Seconding:
     """What has befallen a group's second copies under this master."""
 
     retry_s: float = 0.0  # it gets no other before this
-    level_s: float = float("-inf")  # when one was last sent steps that brought it as far as it may go
+    twin_s: float = 0.0  # and no twin before this
+    parting_s: float = 0.0  # and no host is sought before this to part it from the working copy
     queued_s: float = 0.0  # since when they have waited for a place, or 0
-    # A second copy goes on from the images of earlier ones, until one of those has differed or stood in for
-    # the working copy. Then this number grows.
-    line: int = 0
     losses: int = 0
     lost_on: Counter[Host] = field(default_factory=Counter)
     lost_at_step: int = 0  # the furthest that one of those came
@@ -164,21 +137,26 @@ class Repeating:
 
 @dataclass(slots=True, eq=False)
 class Slot:
-    """A group's working copy, at most one successor that catches up with it, and at most one second copy."""
+    """A group's copies: at most one in each role."""
 
     marks: Marks
     working: Copy | None = None
-    successor: Copy | None = None
+    successor: Copy | None = None  # that is moving
     second: Copy | None = None
+    interim: Copy | None = None
+    working_line: int = 0
+    second_line: int = 1
+    is_alone: bool = False  # there is no room for a second copy beside the working one
+    is_impure: bool = False  # something other than its inputs has reached it, so no image is unbroken
+    started_s: float = 0.0  # the latest time at which a copy that a new one must be kept apart from began
     last_host: str | None = None  # of its working copy
     outlook: Outlook | None = None  # the last of any working copy
     history: History = field(default_factory=History)
     needs: tuple[tuple[int, ...], ...] | None = None  # of its first working copy; see Attached
-    repeating: Repeating = field(default_factory=Repeating)
+    seconding: Seconding = field(default_factory=Seconding)
     ageing: Ageing = field(default_factory=Ageing)  # of its real rows
     cpu_s: float = 0.0
     timed_steps: int = 0
-    purity: Purity = field(default_factory=Purity)
     step_bytes: int = field(init=False)  # of an input row and an output row
 
     def __post_init__(self) -> None:
@@ -189,3 +167,14 @@ class Slot:
     def step_cost_s(self) -> float:
         """Of its real units, or 0 until they have been timed."""
         return self.cpu_s / max(self.timed_steps, 1)
+
+    def swap_lines(self) -> None:
+        self.working_line, self.second_line = self.second_line, self.working_line
+
+    def renew_line(self, copy: Copy) -> None:
+        """Whatever replaces this copy begins at step 0, and never sees a snapshot of its line."""
+        new = max(self.working_line, self.second_line) + 1
+        if copy.line == self.second_line:
+            self.second_line = new
+        elif copy.role is Role.WORKING:
+            self.working_line = new

@@ -26,11 +26,12 @@ _DEEDS = {
     "killed": "was killed each time that it was rebuilt, perhaps for want of memory,",
     "hung": "hung, and did so again when rebuilt,",
     "differs": "does not repeat itself: when rebuilt, it did not do as it had done before",
-    "restored": "came from a snapshot that a replay from step 0 has shown to be wrong, first",
+    "warns": "does not repeat itself: when rebuilt, it warned in other steps than before, first",
 }
 MODEL_OR_HOST = " Either the model depends on more than its inputs, or a host has computed wrongly."
+VARYING_WARNINGS = " If that is harmless, its owner can add `warnings = false` to the model's policy."
+SAVED_IN_DOUBT = " Its rows from that step on are saved, but may be wrong."
 _STANDSTILLS = {
-    "closings": "waits, after the brokers' loss, until its supplier has run `convoy host reopen`",
     "stopped": "has been stopped",
     "disk": "waits for a disk that does not answer",
 }

@@ -3,23 +3,26 @@
 from collections.abc import Callable
 
 from convoy.master.copies.copy import Copy
+from convoy.master.copies.failure import unit_of_cell
 from convoy.master.copies.table import Role
-from convoy.master.exact.run import ExactRun
+from convoy.master.exact.run import Diverged, ExactRun
 from convoy.master.exact.sheet import history_steps
 from convoy.master.footprint import LEAST_CREDIT_STEPS, MOST_CREDIT_BYTES, step_cells
 from convoy.master.runlog import Unreadable
 from convoy.master.surroundings import Clock
+from convoy.master.warning_count import WarningCount
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.wire.formats.row_deltas import pack_rows, unpack_rows
 from convoy.wire.messages.hosting import Message
 from convoy.wire.messages.stepping import Attached, Inputs, Outputs, fingerprint
 
-_CREDIT_STEPS = 65_536  # how far a group may run ahead of the saved step, if its run has the memory
+_CREDIT_STEPS = 65_536  # how far a group may run ahead of the stored step, if its run has the memory
 _PAST_BYTES = 2 << 20  # of the saved rows that are read for one block, and of which one call reads...
 _PAST_BLOCKS = 4  # ...so many times as much
 _BLOCK_BYTES = 256 << 10
 _FLIGHT_BYTES = 8 << 20  # sent to one copy and not yet answered
 _BULK_FLIGHT_BYTES = 1 << 20  # of inputs alone, as only fingerprints come back
+_TELL_S, _STALLED_TELL_S = 0.5, 2.5  # if it has all its inputs; otherwise
 _BULK_STEPS = 4096  # a copy that is further behind than this waits behind other traffic
 
 
@@ -27,11 +30,21 @@ class RowsWanted(Exception):
     """A fingerprint is wrong. Only the rows themselves show in which step and unit."""
 
 
+class Differs(Exception):
+    """A copy did not repeat its group's row, or a unit's warning in that step."""
+
+    def __init__(self, step: int, unit: int, row: bytes, in_warning: bool = False) -> None:
+        self.step, self.unit, self.row, self.in_warning = step, unit, row, in_warning
+
+
 class Feeder:
     """The only way by which rows pass between the exact core and a copy's real units."""
 
-    def __init__(self, exact: ExactRun, send: Callable[[str, Message], None], clock: Clock) -> None:
+    def __init__(
+        self, exact: ExactRun, warnings: WarningCount, send: Callable[[str, Message], None], clock: Clock
+    ) -> None:
         self._exact = exact
+        self._warnings = warnings
         self.send = send
         self._doubted: set[int] = set()  # groups that gave a wrong fingerprint, and so get no bulk blocks
         self._clock = clock
@@ -46,37 +59,44 @@ class Feeder:
     @property
     def ceiling(self) -> int:
         """No group is fed past this step. It never sinks, as a block can only be checked whole."""
-        self._ceiling = max(self._ceiling, self._exact.saved_step + self._steps_in(self._clock.credit_bytes))
+        self._ceiling = max(self._ceiling, self._exact.stored_step + self._steps_in(self._clock.credit_bytes))
         return min(self._exact.end_step, self._ceiling)
 
     def fits_log(self, copy: Copy, attached: Attached) -> bool:
-        """False if the copy is ahead of the log, as it can be after an operator's override."""
+        """False if the copy claims steps that no master of this log can have fed it."""
         exact, marks = self._exact, copy.slot.marks
-        # No master has fed it further.
-        reach = min(exact.plan.steps, exact.saved_step + self._steps_in(MOST_CREDIT_BYTES))
-        if not 0 <= attached.kept_step <= min(marks.real, attached.step) or attached.step > reach:
-            return False
-        # A second copy may have stood in under an earlier master.
-        return copy.role is not Role.SECOND or attached.worked_step <= max(exact.saved_step, 0)
+        reach = min(exact.plan.steps, exact.stored_step + self._steps_in(MOST_CREDIT_BYTES))
+        return 0 <= attached.kept_step <= min(marks.real, attached.step) and attached.step <= reach
 
     def begin_turn(self, copy: Copy, attached: Attached) -> None:
-        exact, marks, stream, second = self._exact, copy.slot.marks, copy.stream, copy.role is Role.SECOND
-        copy.restored_step, stream.taken = attached.restored_step, attached.step
-        copy.from_image, copy.is_pure = attached.from_image, attached.is_pure
-        self._ceiling = max(self._ceiling, attached.step)
+        """Raises Differs."""
+        marks, stream = copy.slot.marks, copy.stream
+        stream.taken, self._ceiling = attached.step, max(self._ceiling, attached.step)
         stream.attached, stream.done, stream.sent = True, attached.kept_step, attached.step
-        stream.bulk = second or stream.sent == stream.done < marks.real - _BULK_STEPS
+        stream.bulk = _follows(copy) or stream.sent == stream.done < marks.real - _BULK_STEPS
         stream.bulk &= marks.index not in self._doubted
-        if not copy.from_snapshot:
-            exact.confirm(marks, stream.done)  # it forgets a row only after a master has compared it
-        self._note_repeated(copy)
+        if (unit := self._warnings.difference_at_start(marks.index, attached)) is not None:
+            raise Differs(0, unit, b"warning of unit %d" % unit, in_warning=True)
+        # It has checked row 0, and it forgets a later row only after a master has compared it.
+        self._exact.note_given(marks, copy.vote, stream.done)
 
-    def _note_repeated(self, copy: Copy) -> None:
-        if copy.repeats and (copy.role is Role.SECOND or not copy.from_snapshot):
-            self._exact.note_repeated(copy.slot.marks, copy.stream.done)
+    def puts_aside(self, copy: Copy, outputs: Outputs) -> bool:
+        """A new master may hear a second copy before the working one. True if this block must wait."""
+        stream, last = copy.stream, outputs.first_step + outputs.count - 1
+        if not (_follows(copy) and (stream.early or last > copy.slot.marks.checked)):
+            return False
+        due_step = stream.early[-1].first_step + stream.early[-1].count if stream.early else stream.done + 1
+        most_bytes = (2 * outputs.count + 8) * (
+            copy.slot.step_bytes + len(copy.slot.marks.units) * CELL_BYTES
+        )
+        size_bytes = len(outputs.rows) + len(outputs.warned or b"")
+        if not due_step == outputs.first_step <= last <= stream.sent or size_bytes > most_bytes:
+            raise ValueError(f"{copy.name} sent steps {outputs.first_step} to {last}, which were not due")
+        stream.early.append(outputs)
+        return True
 
     def take(self, copy: Copy, outputs: Outputs) -> None:
-        """Accept a block of real rows, new or repeated."""
+        """Accept a block of real rows, new or repeated. Raises Inconsistent, Differs or RowsWanted."""
         exact, slot, stream = self._exact, copy.slot, copy.stream
         marks, first, count = slot.marks, outputs.first_step, outputs.count
         last = first + count - 1
@@ -88,59 +108,57 @@ class Feeder:
         rows = (
             outputs.rows if outputs.brief else unpack_rows(marks.group.spec.output_cells, count, outputs.rows)
         )
-        if outputs.cpu_s and copy.role is not Role.SECOND:
+        if outputs.cpu_s and not _follows(copy):
             slot.cpu_s += outputs.cpu_s
             slot.timed_steps += count
-        copy.is_pure &= outputs.is_pure
         if first > marks.real:
-            copy.repeats = False
-            exact.take(marks, count, rows, outputs.digest, copy.needs_confirming)
+            exact.take(marks, count, rows, outputs.digest)
+            self._warnings.take(marks.index, outputs)
             slot.ageing.note(marks.real, self._clock.now_s)
         else:
-            if not outputs.brief:
-                exact.compare(marks, first, last, rows, stream.past)
-            elif rows != fingerprint(exact.given(marks, first, last, stream.past)):
-                self._doubted.add(marks.index)
-                raise RowsWanted
-            if not copy.from_snapshot:
-                exact.confirm(marks, last)
+            self._compare(copy, outputs, rows)
         stream.done = last
-        if copy.is_sample:
-            copy.memory_sum = outputs.memory_sum
-        elif copy is slot.working:
-            slot.purity.note(outputs, copy.host)
-        self._note_repeated(copy)
+        exact.note_given(marks, copy.vote, last)
+
+    def _compare(self, copy: Copy, outputs: Outputs, rows: bytes) -> None:
+        exact, marks, first = self._exact, copy.slot.marks, outputs.first_step
+        last, found = first + outputs.count - 1, []
+        if not outputs.brief:
+            try:
+                exact.compare(marks, first, last, rows, copy.stream.past)
+            except Diverged as error:
+                found.append(Differs(error.step, unit_of_cell(exact.plan, marks, error.cell), error.row))
+        elif rows != fingerprint(exact.rows_of(marks, first, last, copy.stream.past)):
+            self._doubted.add(marks.index)
+            raise RowsWanted
+        if warning := self._warnings.difference(marks.index, outputs):
+            found.append(Differs(*warning, b"warning of unit %d" % warning[1], in_warning=True))
+        if found:
+            earliest = min(found, key=lambda each: each.step)
+            exact.note_given(marks, copy.vote, earliest.step - 1)
+            raise earliest
 
     def _aged_limit(self, copy: Copy, limit: int) -> int:
-        """A replay counts as a second computation only if it takes no step within a second of the first.
-
-        It waits where that spares the run a further replay, and otherwise ceases to count. Second copies
-        are kept apart in repeats.py.
-        """
-        slot, audit = copy.slot, copy.slot.successor
-        slot.ageing.note(slot.marks.real, self._clock.now_s)
-        if copy.yields_to_audit:
-            return min(limit, slot.marks.real)
-        if copy.role is Role.WORKING and audit and audit.has_caught_up and audit.trails:
-            return limit if audit.is_level else 0  # or the audit would stay a second behind for good
-        if copy.repeats and copy.role is not Role.SECOND and not copy.from_snapshot:
-            if copy.trails or slot.marks.real >= self._exact.end_step:
-                return min(limit, slot.ageing.step) if slot.ageing.step < slot.marks.real else limit
-            copy.repeats = limit <= slot.ageing.step
-        return limit
+        """Only steps that would give its line a new vote are held back."""
+        slot, now_s = copy.slot, self._clock.now_s
+        if slot.marks.given.get(copy.vote, -1) >= slot.marks.real:
+            return limit
+        slot.ageing.note(slot.marks.real, now_s)
+        aged = slot.ageing.step_at(now_s - copy.apart_s)
+        return min(limit, aged) if aged < slot.marks.real else limit
 
     def feed(self, copy: Copy, limit: int) -> None:
         """Send the inputs up to `limit`, which is at most its group's."""
         stream, marks, step_bytes = copy.stream, copy.slot.marks, copy.slot.step_bytes
         if not stream.attached:
             return
-        limit = self._aged_limit(copy, limit)
-        if stream.bulk and marks.real - stream.sent <= _BULK_STEPS and copy.role is not Role.SECOND:
+        limit = self._aged_limit(copy, limit) if copy.apart_s else limit
+        if stream.bulk and marks.real - stream.sent <= _BULK_STEPS and not _follows(copy):
             if stream.done < stream.sent:
                 return  # an ordinary block would overtake the bulk ones
             stream.bulk = False
         flight_steps, past_steps = _FLIGHT_BYTES // step_bytes + 1, _PAST_BLOCKS * self._past_steps
-        if stream.done < self._exact.saved_step:  # its rows are held until it answers
+        if stream.done < self._exact.stored_step:  # its rows are held until it answers
             flight_steps = min(flight_steps, self._steps_in(self._clock.credit_bytes))
         if stream.bulk:
             input_bytes = max(marks.group.spec.input_cells, 1) * CELL_BYTES
@@ -170,15 +188,29 @@ class Feeder:
             self._send(copy, first, count, pack_rows(count, sheet.inputs(marks.index, first, count)))
             stream.sent = last
 
-    def tell_saved(self, copy: Copy) -> None:
-        """A copy that has all its inputs must still hear what is saved, to store its snapshots."""
+    def tell_stored(self, copy: Copy) -> None:
+        """A copy that gets no inputs for a while must still hear how far it may store its snapshots."""
         stream = copy.stream
-        if stream.attached and stream.done < self._exact.end_step <= stream.sent:
+        gap_s = _TELL_S if stream.sent >= self._exact.end_step else _STALLED_TELL_S
+        is_due = stream.attached and self._clock.now_s >= stream.told_s + gap_s
+        if is_due and stream.told_step < self._snapshot_step(copy) and stream.done < self._exact.end_step:
             self._send(copy, stream.sent + 1, 0, b"")
+
+    def _snapshot_step(self, copy: Copy) -> int:
+        """The vault keeps only a line's newest snapshots, and a twin needs one that two copies agree on."""
+        step = min(self._exact.stored_step, copy.stream.done)
+        return step if copy.slot.is_alone else min(step, copy.slot.marks.agreed)
 
     def _send(self, copy: Copy, first: int, count: int, rows: bytes) -> None:
         stream = copy.stream
-        forgettable = min(self._exact.saved_step, stream.done)
-        self.send(
-            copy.host.name, Inputs(copy.name, stream.turn, first, count, rows, forgettable, stream.bulk)
+        forgettable = min(self._exact.stored_step, stream.done)
+        stream.told_step, stream.told_s = self._snapshot_step(copy), self._clock.now_s
+        inputs = Inputs(
+            copy.name, stream.turn, first, count, rows, forgettable, stream.bulk, stream.told_step
         )
+        self.send(copy.host.name, inputs)
+
+
+def _follows(copy: Copy) -> bool:
+    """Whether it only ever repeats rows."""
+    return copy.role is Role.SECOND or copy.role is Role.INTERIM

@@ -1,6 +1,6 @@
-"""Knows the sum of each group's saved inputs, against which a copy checks the image that it restores.
+"""Knows the sum of each group's stored inputs, against which a copy checks the image that it restores.
 
-The master adds up nothing. Working copies send their running sums, and one is true once its step is saved.
+The master adds up nothing. Working copies send their running sums, and one is true once its step is stored.
 """
 
 from collections import defaultdict, deque
@@ -19,6 +19,7 @@ class InputSums:
         """Raises Unreadable."""
         self._log, record = log, log.last(Kind.INPUT_SUMS)
         self.written = msgpack.decode(record[1], type=dict[int, InputSum]) if record else {}
+        self._mark = record[0] if record else 0
         self._claimed: defaultdict[int, deque[InputSum]] = defaultdict(deque)
 
     def note(self, group: int, claimed: InputSum) -> None:
@@ -35,4 +36,11 @@ class InputSums:
                 news[group] = claims.popleft()
         if news:
             self.written |= news
-            self._log.append(Kind.INPUT_SUMS, written_step, msgpack.encode(self.written))
+            self._mark = max(self._mark, written_step)
+            self._log.append(Kind.INPUT_SUMS, self._mark, msgpack.encode(self.written))
+
+    def void(self) -> None:
+        """The rows that they cover are being taken back."""
+        if self.written:
+            self.written = {}
+            self._log.append(Kind.INPUT_SUMS, self._mark, msgpack.encode(self.written))

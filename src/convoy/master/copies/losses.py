@@ -1,7 +1,7 @@
 """The one count of the lost copies that do a group's work, from its first start to its last step.
 
 Those that a model causes in one place fail its run. Others that bring no progress stall it, with the reason.
-A lost second copy is no evidence against a step that has been taken, so repeats.py only replaces it.
+A lost second copy is no evidence against a step that has been taken, so seconds.py only replaces it.
 """
 
 from convoy.master.copies import failure
@@ -33,11 +33,8 @@ def note(copy: Copy, now_s: float) -> None:
 
 def reason(slot: Slot) -> str | None:
     """Why the group gets no further, if its worker is stuck, or was lost too often since it last did."""
-    history, audit = (
-        slot.history,
-        slot.successor if slot.successor and slot.successor.role is Role.AUDIT else None,
-    )
-    if stuck := failure.stuck(slot.working) or failure.stuck(audit):
+    history = slot.history
+    if stuck := failure.stuck(slot.working):
         return stuck
     if history.futile < _MOST_FUTILE or slot.marks.real > history.futile_step:
         return None

@@ -26,6 +26,9 @@ WITHDRAWN = Mishap(Event.TROUBLE, "withdrawn")
 """The copy may not reach all that the first one could. Its model might go on regardless."""
 
 
+IMPURE = Mishap(Event.IMPURE)
+
+
 def of_message(copy: Copy, message: Failed | Lost | Declined) -> Mishap:
     if isinstance(message, Declined):
         return Mishap(Event.DECLINED)
@@ -53,10 +56,9 @@ def before_row_0(message: Failed | Lost | Declined, repeating: bool) -> Mishap:
     return Mishap(event, message.cause, message.unit, 0, message.reference)
 
 
-def of_difference(copy: Copy, unit: int, step: int, row: bytes) -> Mishap:
-    event = Event.STRAYED if copy.from_snapshot else _from_step_0(copy, "differs", step)
-    assert event
-    return Mishap(event, "differs", unit, step, row=row)
+def of_difference(copy: Copy, step: int, unit: int, row: bytes, in_warning: bool) -> Mishap:
+    event = Event.CONTRADICTED if step > copy.slot.marks.stage.released else Event.DIFFERED
+    return Mishap(event, "warns" if in_warning else "differs", unit, step, row=row)
 
 
 def _of_loss(copy: Copy, lost: Lost) -> Event:
@@ -83,9 +85,8 @@ def _from_step_0(copy: Copy, kind: str, step: int) -> Event | None:
     marks = copy.slot.marks
     if step > marks.real:
         return None
-    # A step that only a restored copy has taken may truly fail. But a second instance may just lack a licence
-    # or memory. If audits never get through, the only copy replays.
-    wrong, alone = kind in _WRONG_ROWS, copy.role is Role.WORKING
+    # A second instance may just lack a licence or memory.
+    wrong = kind in _WRONG_ROWS
     if step > marks.stage.released:
-        return Event.CONTRADICTED if wrong or alone else Event.TROUBLE
-    return Event.DIFFERED if wrong or (alone and step > marks.confirmed) else Event.TROUBLE
+        return Event.CONTRADICTED if wrong or copy.role is Role.WORKING else Event.TROUBLE
+    return Event.DIFFERED if wrong else Event.TROUBLE

@@ -4,10 +4,11 @@ import zlib
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-from convoy.master.copies import samples
+from convoy.master.copies.ageing import APART_S, FURTHER_APART_S
 from convoy.master.copies.copy import Copy, Slot, Stream
 from convoy.master.copies.input_sums import InputSums
 from convoy.master.copies.table import Role
+from convoy.master.drafts import StoredRows
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import Past
 from convoy.master.placement.admission import Rank
@@ -21,7 +22,6 @@ from convoy.wire.messages.hosting import Message
 from convoy.wire.messages.stepping import (
     SNAPSHOT_MARGIN_STEPS,
     Attach,
-    Attached,
     Detach,
     Release,
     Reserve,
@@ -42,6 +42,10 @@ def run_of(copy: str) -> str:
     return copy.rpartition(".")[0]
 
 
+def _lines(slot: Slot) -> tuple[int, ...]:
+    return slot.working_line, slot.second_line
+
+
 @dataclass(slots=True)
 class _Held:
     """A copy's Start, and any messages after it."""
@@ -58,6 +62,7 @@ class Roster:
         job: Job,
         epoch: int,
         log: RunLog,
+        rows: StoredRows,
         exact: ExactRun,
         around: Surroundings,
         routes: dict[str, Copy],
@@ -71,7 +76,7 @@ class Roster:
         self._job = job
         self._exact = exact
         self._epoch = epoch
-        self._log = log
+        self._rows = rows
         self._around = around
         self._routes = routes
         self._numbers = numbers
@@ -88,13 +93,11 @@ class Roster:
     def send(self, copy: Copy, message: Message) -> None:
         """A planned copy starts only once its place is saved, or the next master would start another."""
         if isinstance(message, Start):
-            if copy in self._planned and not (copy.is_sample or copy.moved):  # no record names those
+            if copy in self._planned and not copy.moved:  # no record names those
                 self._held[copy] = _Held()
-            message.is_open = copy.slot.history.is_open
-            if copy.is_sample or copy.role is not Role.SECOND:
-                message.stretch, message.is_sample = self.stretch(copy.slot), copy.is_sample
+            message.is_open, message.line = copy.slot.history.is_open, copy.line
             message.needs_origin = not copy.slot.outlook or copy.slot.outlook.needs_origin
-            if message.snapshot_step or message.image_step:
+            if message.snapshot_step:
                 message.input_sum = self.input_sums.written.get(copy.slot.marks.index)
         if held := self._held.get(copy):
             held.messages.append(message)
@@ -106,15 +109,15 @@ class Roster:
             self._around.send(copy.host.name, part)
 
     def _stream(self, slot: Slot, session: int, turn: int) -> Stream:
-        return Stream(session, turn % _TURNS, Past(self._job.plan, self._log, slot.marks.index))
+        return Stream(session, turn % _TURNS, Past(self._job.plan, self._rows, slot.marks.index))
 
     def adopt(self, name: str, slot: Slot, host: Host, role: Role = Role.WORKING) -> Copy:
         """Take on a copy that an earlier master made. It has no session yet, so it will be attached."""
-        copy = Copy(
-            name, self._job.id, slot, host, role, self._around.clock.now_s, self._stream(slot, _NO_SESSION, 0)
-        )
+        line = slot.second_line if role is Role.SECOND else slot.working_line
+        stream = self._stream(slot, _NO_SESSION, 0)
+        copy = Copy(name, self._job.id, slot, host, role, self._around.clock.now_s, stream, line)
+        copy.is_twin = role is Role.INTERIM
         self._copies[name] = self._routes[name] = copy
-        copy.repeats = role is Role.SECOND  # a restored copy may stem from an audit's own snapshot
         self._cast(copy, role)
         return copy
 
@@ -124,7 +127,9 @@ class Roster:
             slot.working, slot.last_host = copy, copy.host.name
         elif role is Role.SECOND:
             slot.second = copy
-        elif role is not Role.RETIRED:
+        elif role is Role.INTERIM:
+            slot.interim = copy
+        elif role is Role.MOVING:
             slot.successor = copy
 
     def adopt_place(self, slot: Slot, place: Place, role: Role = Role.WORKING) -> Copy | None:
@@ -143,23 +148,24 @@ class Roster:
         cores, memory_bytes = host.demand(marks.group)
         host.promised_cores += cores
         place = job.id, marks.index, self._epoch, job.customer, spec or marks.group.spec
-        rank = _AHEAD if role is Role.SECOND else self.rank[0], *self.rank[1:]
-        flags = urgent, role is Role.SECOND, urgent and host.load.draining
+        second = role in (Role.SECOND, Role.INTERIM)
+        rank = _AHEAD if second else self.rank[0], *self.rank[1:]
+        flags = urgent, second, urgent and host.load.draining
         person, share = zlib.crc32(job.submitted_by.encode()), self._around.shares.get(job.customer, 1.0)
         reserve = Reserve(copy.name, *place, rank, cores, memory_bytes, *flags, person, share)
         reserve.one_of_many, reserve.is_short = job.is_one_of_many, job.plan.steps <= _SHORT_STEPS
-        reserve.is_early = role is Role.SECOND and not self._exact.is_complete
+        reserve.is_early = second and not self._exact.is_computed
         self.send(copy, reserve)
         if not urgent:
             self._planned.add(copy)
         return copy
 
     def attach(self, copy: Copy, failed_step: int = 0) -> None:
-        forgettable = max(min(self._exact.saved_step, copy.stream.done), 0)
+        forgettable = max(min(self._exact.stored_step, copy.stream.done), 0)
         self._end_turn(copy)
-        copy.earlier_step = max(copy.earlier_step, copy.stream.done)
         copy.stream = self._stream(copy.slot, copy.host.session, next(self._numbers))
-        turn, held_step, second = copy.stream.turn, copy.slot.marks.real, copy.role is Role.SECOND
+        turn, held_step = copy.stream.turn, copy.slot.marks.real
+        second = copy.role in (Role.SECOND, Role.INTERIM)
         self.send(copy, Attach(copy.name, self._epoch, turn, held_step, second, forgettable, failed_step))
 
     def resume(self, copy: Copy, spec: GroupSpec, care: Care) -> None:
@@ -176,24 +182,19 @@ class Roster:
         self._cast(copy, Role.WORKING)
 
     def enlist(self, second: Copy) -> None:
-        """Make a second copy the group's audit. Its new turn tells its host."""
+        """Make a second copy take its lost working copy's place. Its new turn tells its host."""
+        slot = second.slot
+        for other in filter(None, (slot.successor, slot.interim)):
+            self.release(other)
         self._vacate(second)
-        second.slot.repeating.line += 1
-        self._cast(second, Role.AUDIT)
-        second.placed_s = self._around.clock.now_s
+        slot.swap_lines()
+        self._cast(second, Role.WORKING)
         self.attach(second)
 
-    def demote(self, working: Copy) -> None:
-        """Make it the second copy. It has no session until it is attached again."""
-        self._vacate(working)
-        self._cast(working, Role.SECOND)
-        working.stream.session, working.repeats = _NO_SESSION, True
-        working.worked_step = working.stream.sent
-
-    def park(self, second: Copy, attached: Attached) -> None:
-        """Ends the turn of one that has rows which a new master has yet to get from the working copy."""
-        second.restored_step = attached.restored_step
-        second.stream.session, second.stream.sent = _NO_SESSION, attached.step
+    def make_interim(self, second: Copy) -> None:
+        """It goes on as before, and leaves its role to another copy of its line."""
+        second.slot.second, second.placed_s = None, self._around.clock.now_s
+        self._cast(second, Role.INTERIM)
 
     def retire(self, copy: Copy) -> None:
         """Release it once its successor's place is saved. Until then, another master would look for it."""
@@ -204,9 +205,10 @@ class Roster:
         """Whether a copy of the group is retired, and not yet released."""
         return any(copy.slot is slot for copy in self._retired)
 
-    def release(self, copy: Copy, run_over: bool = False, rows_saved: bool = False) -> None:
+    def release(self, copy: Copy, hands_over: bool = False, spent_lines: tuple[int, ...] = ()) -> None:
+        """See Release."""
         self._drop(copy)
-        self.send(copy, Release(copy.name, self._epoch, run_over, rows_saved))
+        self.send(copy, Release(copy.name, self._epoch, False, hands_over, spent_lines))
 
     def note_places_written(self, index: int) -> None:
         self._retired = {copy: written or index for copy, written in self._retired.items()}
@@ -221,26 +223,40 @@ class Roster:
         due = [copy for copy, written in self._retired.items() if written and written <= index]
         for copy in due:
             is_done = self._exact.is_complete and copy.slot.marks.repeated >= self._exact.end_step
-            self.release(copy, rows_saved=is_done)
+            self.release(copy, spent_lines=_lines(copy.slot) * is_done)
         return due
 
     def image_step(self, slot: Slot) -> int:
         """The latest step whose image may be restored, or 0 if the group has taken none."""
         step, _ = self.input_sums.written.get(slot.marks.index, (0, 0))
         return (
-            0 if slot.history.is_open else max(min(step, self._exact.saved_step - SNAPSHOT_MARGIN_STEPS), 0)
+            0 if slot.history.is_open else max(min(step, self._exact.stored_step - SNAPSHOT_MARGIN_STEPS), 0)
         )
 
-    def stretch(self, slot: Slot) -> tuple[int, int] | None:
-        return samples.stretch(self._job, slot.marks.index)
+    def last_host(self, slot: Slot) -> Host | None:
+        """Of the group's working copy, even if that is gone."""
+        return self._around.hosts.get(slot.last_host, slot.marks.group.supplier) if slot.last_host else None
+
+    def apart_s(self, copy: Copy) -> float:
+        """How long after a step was first taken the copy may take it again: see `ageing`."""
+        slot, group = copy.slot, copy.slot.marks.group
+        has_own_clock = self._job.plan.date is not None or copy.is_pure  # older runs have no date
+        if copy.host.contains(group) and has_own_clock and not slot.history.is_open:
+            return 0.0
+        others = {each.host for each in (slot.working, slot.second) if each and each is not copy}
+        first = [self.last_host(slot)] if copy.role is not Role.WORKING else []
+        is_near = any(host and copy.host.is_beside(host) for host in (*others, *first))
+        return FURTHER_APART_S if is_near or copy.host.reaches_out(group) else APART_S
 
     def release_stray(self, name: str, host: Host) -> None:
         if name not in self._copies:
             self._around.send(host.name, Release(name, self._epoch, False))
 
-    def release_all(self, run_over: bool = False) -> None:
+    def release_all(self, forgets_snapshots: bool = False, run_over: bool = False) -> None:
         for copy in list(self._copies.values()):
-            self.release(copy, run_over)
+            self._drop(copy)
+            spent_lines = _lines(copy.slot) * (forgets_snapshots or run_over)
+            self.send(copy, Release(copy.name, self._epoch, run_over, False, spent_lines))
 
     def detach_all(self) -> None:
         for copy in list(self._copies.values()):
@@ -255,12 +271,12 @@ class Roster:
     def _vacate(self, copy: Copy) -> None:
         self._end_turn(copy)
         if copy.role is Role.WORKING:
-            copy.slot.working, history = None, copy.slot.history
-            if copy.from_snapshot:
-                history.restored_until_step = max(history.restored_until_step, copy.slot.marks.proven)
+            copy.slot.working = None
         elif copy.role is Role.SECOND:
             copy.slot.second = None
-        elif copy.role is not Role.RETIRED:
+        elif copy.role is Role.INTERIM:
+            copy.slot.interim = None
+        elif copy.role is Role.MOVING:
             copy.slot.successor = None
         copy.role = Role.RETIRED
 

@@ -1,38 +1,32 @@
-"""Keeps every group of a started run supplied with a working copy: rebuilt when lost, moved when slow.
+"""Keeps every group of a started run supplied with a working copy: replaced when lost, moved when slow.
 
-A group that takes long to rebuild gets a standby as soon as its host alone falls silent. The standby catches
-up while the host has its time to come back, and is dropped if it does. An audit from step 0 follows any
-restore but that of a pure image. So a move restores an image only if that is pure, or its audit is at hand.
-An audit also judges a replay that differed.
-A second copy that trails the run (repeats.py) spares the group those replays: it becomes the audit, or the
-working copy.
+The second copy takes a lost one's place if it is unbroken. Otherwise a new copy goes on from a pure image, or
+replays from step 0. No other snapshot ever gives a new row, so no unit steps on one that restored wrongly.
 """
 
 from collections import Counter
+from collections.abc import Callable
 
 from convoy.master.copies import losses
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.feeder import Feeder
-from convoy.master.copies.repeats import Repeats
 from convoy.master.copies.roster import Roster
-from convoy.master.copies.samples import Purity
+from convoy.master.copies.seconds import Seconds
 from convoy.master.copies.table import Role
-from convoy.master.exact.marks import UNLIMITED
 from convoy.master.exact.run import ExactRun
 from convoy.master.placement import moves
-from convoy.master.placement.host import DEAD_S, HEARD_S, SUSPECT_S, UNREACHABLE_S, Host
+from convoy.master.placement.host import DEAD_S, SUSPECT_S, UNREACHABLE_S, Host
 from convoy.master.runlog import ExchangeRecord, Place, PlacesRecord
 from convoy.master.surroundings import Surroundings
 from convoy.wire.messages.status import Recovery
-from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS, Outlook, Start
+from convoy.wire.messages.stepping import Outlook, Start
 
-_STANDBY_FROM_S = 2.0  # a group that is rebuilt sooner than this gets no standby
+_FAR_BEHIND_S = 1.0  # of CPU. A pure image is then likely to be quicker than the second copy
 _START_CPU_S = 0.02  # for each unit that a dead host leaves
 _RESUME_S = 0.6  # from a group's catching up until new rows are saved, with the ticks that it waits for
-_MOVE_S = 60.0  # a move or a standby that has not caught up by then never will...
+_MOVE_S = 60.0  # a move that has not caught up by then never will...
 _MOVE_REPLAYS = 4  # ...but a long replay is given so many times its CPU
-_AUDIT_TRIES = 3  # after so many are lost or declined, the restored copy gives up its place to the replay
 _IMAGE_TRIES = 3  # if so many copies from one are lost before they catch up, the next replays
 _LISTED = 1000  # the newest recoveries and moves
 
@@ -40,26 +34,9 @@ _LISTED = 1000  # the newest recoveries and moves
 def _patience_s(successor: Copy) -> float:
     """A move to even out load is asked for only where its replay pays, however long that is."""
     working = successor.slot.working
-    if successor.role is Role.MOVING and working and working.outlook and not working.host.load.draining:
+    if working and working.outlook and not working.host.load.draining:
         return max(_MOVE_S, _MOVE_REPLAYS * working.outlook.move_s)
     return _MOVE_S
-
-
-def _is_audited(outlook: Outlook | None) -> bool:
-    """Whether the group would restore any but a pure image. Only then is a replay from step 0 the longer."""
-    return bool(outlook and outlook.move_s > outlook.recovery_s and not outlook.has_images)
-
-
-def _rebuild_s(copy: Copy) -> float:
-    """Until its rows can be saved again, if no second copy has come as far."""
-    if (outlook := copy.outlook) is None:
-        return 0.0
-    starts_s = _START_CPU_S * copy.host.load.units / copy.host.offer.cores
-    return (outlook.move_s if _is_audited(outlook) else outlook.recovery_s) + outlook.crowded_s + starts_s
-
-
-def _merits_standby(copy: Copy) -> bool:
-    return _rebuild_s(copy) >= _STANDBY_FROM_S
 
 
 def _is_back(copy: Copy) -> bool:
@@ -77,18 +54,21 @@ def _place(copy: Copy) -> Place:
 
 def expected_recovery_s(copy: Copy) -> float | None:
     """From the death of its host until its run saves again."""
-    if copy.outlook is None:
+    if (outlook := copy.outlook) is None:
         return None
-    begun_s = SUSPECT_S if _merits_standby(copy) else DEAD_S
-    return round(max(begun_s + _rebuild_s(copy), DEAD_S) + _RESUME_S, 2)
+    second = copy.slot.second
+    has_survivor = second and second.is_unbroken and second.host is not copy.host
+    starts_s = _START_CPU_S * copy.host.load.units / copy.host.offer.cores
+    rebuild_s = (outlook.recovery_s if has_survivor else outlook.move_s) + outlook.crowded_s + starts_s
+    return round(DEAD_S + rebuild_s + _RESUME_S, 2)
 
 
 class CopySupervisor:
-    """Starts, promotes and drops the copies of a run that is past row 0."""
+    """Starts, promotes and drops the working copies of a run that is past row 0."""
 
     def __init__(
         self, exact: ExactRun, roster: Roster, feeder: Feeder, around: Surroundings,
-        exchange: ExchangeRecord, record: PlacesRecord, differences: Differences, repeats: Repeats,
+        exchange: ExchangeRecord, record: PlacesRecord, differences: Differences, seconds: Seconds,
     ) -> None:  # fmt: skip
         self.exchange = exchange
         self._exact = exact
@@ -97,85 +77,66 @@ class CopySupervisor:
         self._hosts, self._clock = around.hosts, around.clock
         self._record = record
         self._differences = differences
-        self._repeats, repeats.may_restore = repeats, self.may_restore
+        self._seconds, seconds.may_restore = seconds, self.may_restore
         self._changed = True  # since the record was last taken
-        self._steps_per_s = 0.0  # the run's, at the last outlook
-        restored = {each.unit for each in record.recoveries if each.is_restore}
         for slot, place in zip(roster.slots, record.places, strict=False):
+            index = slot.marks.index
             if place and (copy := roster.adopt_place(slot, place, Role.WORKING)):
                 copy.may_restore, slot.history.lost_at = slot.marks.group.exact_state, place.lost_at
-            slot.repeating.line = record.second_lines.get(slot.marks.index, 0)
-            slot.needs = record.needs.get(slot.marks.index, slot.needs)
-            if audit := record.audits.get(slot.marks.index):
-                roster.adopt_place(slot, audit, Role.AUDIT)
-            if second := record.seconds.get(slot.marks.index):
+            slot.needs, slot.is_impure = record.needs.get(index, slot.needs), index in record.impure_groups
+            if second := record.seconds.get(index):
                 roster.adopt_place(slot, second, Role.SECOND)
-            if pure := record.pure.get(slot.marks.index):
-                slot.purity = Purity(pure[0], self._hosts.get(pure[1], slot.marks.group.supplier), pure[2])
-            if slot.marks.index in record.repeated_groups:
-                exact.note_repeated(slot.marks, exact.saved_step)
-            if restored.intersection(slot.marks.units):  # what it fed to its loop may be unsaved still
-                slot.history.restored_until_step = feeder.ceiling
+        for slot in roster.slots:
+            slot.started_s = self._clock.now_s
+            self._count_earlier_votes(slot)
+
+    def _count_earlier_votes(self, slot: Slot) -> None:
+        """Only a working copy gives new rows, and none is stored before the record that names its line."""
+        marks, given = slot.marks, self._record.given.get(slot.marks.index, {})
+        for line, step in given.items():
+            self._exact.note_given(marks, line, min(step, marks.real))
+        if marks.real > max(given.values(), default=-1):
+            self._exact.note_given(marks, slot.working_line, marks.real)
+
+    def note_change(self) -> None:
+        self._changed = True
 
     def take_record(self) -> PlacesRecord | None:
         """The places, if they must be saved before any more rows are."""
-        record, unconfirmed, slots = self._record, self._exact.unconfirmed(), self._roster.slots
-        started = (s.second for s in slots if s.second and not (s.second.is_queued or s.second.moved))
-        started = (copy for copy in started if not copy.is_sample)  # the next master would count it in full
-        seconds = {copy.slot.marks.index: Place(copy.name, copy.host.name, None) for copy in started}
-        whole = slots if self._exact.is_complete else []
-        repeated = [slot.marks.index for slot in whole if not self._repeats.is_owed(slot)]
-        lines = {slot.marks.index: slot.repeating.line for slot in slots if slot.repeating.line}
-        pure = {
-            slot.marks.index: (each.step, each.host.name, each.memory_sum)
-            for slot in slots
-            if (each := slot.purity).memory_sum is not None
-            and each.host
-            and each.is_known(self._exact.end_step)
-        }
+        record, slots = self._record, self._roster.slots
+        started = (s.second for s in slots if s.second and not (s.second.is_queued or s.second.is_waiting))
+        seconds = {c.slot.marks.index: Place(c.name, c.host.name, None) for c in started if not c.moved}
+        lines = {slot.marks.index: (slot.working_line, slot.second_line) for slot in slots}
         needs = {slot.marks.index: slot.needs for slot in slots if slot.needs is not None}
-        now = seconds, repeated, lines, needs
-        same = now == (record.seconds, record.repeated_groups, record.second_lines, record.needs)
-        same = same and pure == record.pure and unconfirmed.keys() == record.unconfirmed.keys()
-        if same and not (self._changed or self._differences.changed):
+        now = seconds, lines, needs
+        is_same = now == (record.seconds, record.lines, record.needs)
+        if is_same and not (self._changed or self._differences.changed):
             return None
-        record.seconds, record.repeated_groups, record.second_lines, record.needs = now
+        record.seconds, record.lines, record.needs = now
         self._changed = self._differences.changed = False
-        record.unconfirmed, record.pure = unconfirmed, pure
         record.places = [_place(slot.working) if slot.working else None for slot in slots]
-        audits = (slot.successor for slot in slots if slot.successor and slot.successor.role is Role.AUDIT)
-        record.audits = {copy.slot.marks.index: _place(copy) for copy in audits}
+        record.given = {slot.marks.index: dict(slot.marks.given) for slot in slots}
+        record.impure_groups = [slot.marks.index for slot in slots if slot.is_impure]
         return record
 
     def may_restore(self, slot: Slot) -> bool:
-        """Whether a snapshot would rebuild the group, were it lost now."""
+        """Whether the group's copies may take and restore snapshots."""
         marks = slot.marks
-        in_doubt = slot.history.suspicion or self._differences.open(slot)
-        trusted = marks.index not in self._record.unfaithful_groups and not in_doubt
+        trusted = marks.index not in self._record.unfaithful_groups and not slot.history.suspicion
         return trusted and marks.group.exact_state and self._hosts.trusts_snapshots(marks.group)
 
-    def _would_restore(self, slot: Slot) -> bool:
-        """Whether a copy that the run waits for would now begin at a snapshot."""
-        replays = slot.history.replays or (
-            slot.history.losses > _IMAGE_TRIES and self._roster.image_step(slot)
-        )
-        return self.may_restore(slot) and slot.marks.real < self._exact.end_step and not replays
+    def _image_step(self, slot: Slot) -> int:
+        """The latest step at whose pure image a working copy would now begin, or 0."""
+        history = slot.history
+        is_barred = slot.is_impure or history.replays or history.losses > _IMAGE_TRIES
+        return self._roster.image_step(slot) if self.may_restore(slot) and not is_barred else 0
 
     def _has_work(self, slot: Slot) -> bool:
-        marks = slot.marks
-        behind = min(marks.real, marks.confirmed) < self._exact.due_step(marks)
-        return behind or bool(self._differences.open(slot))
+        return slot.marks.real < self._exact.due_step(slot.marks)
 
     def _needs_copy(self, slot: Slot) -> bool:
         """A group that has run ahead keeps its seats. It needs them for a new master, and for its repeat."""
-        return self._has_work(slot) or (not self._exact.is_complete and self._hosts.ration(slot.marks.group))
-
-    def _needs_audit(self, copy: Copy) -> bool:
-        """Whether a working copy's rows are in doubt, and it cannot settle that itself."""
-        differences = self._differences.open(copy.slot)
-        if copy.from_snapshot:
-            return copy.slot.marks.confirmed != UNLIMITED or bool(differences) or copy.yields_to_audit
-        return any(each.against == copy.name for each in differences)
+        return self._has_work(slot) or (not self._exact.is_computed and self._hosts.ration(slot.marks.group))
 
     def lacking(self) -> list[Slot]:
         """The groups that have no host in reach and no other to go to, or that no host could rebuild."""
@@ -183,8 +144,8 @@ class CopySupervisor:
 
     def _lacks_host(self, slot: Slot) -> bool:
         copy = slot.working
-        if self._repeats.is_owed(slot) and not self._has_work(slot):
-            return self._repeats.lacks_host(slot)
+        if self._seconds.is_owed(slot) and not self._has_work(slot):
+            return self._seconds.lacks_host(slot)
         if slot.history.trouble and self._has_work(slot) and slot.history.lost_at is not None:
             return True
         if losses.reason(slot) and self._has_work(slot):
@@ -204,25 +165,28 @@ class CopySupervisor:
 
     @property
     def is_untroubled(self) -> bool:
-        """Whether every group steps on a copy that began at step 0, and no copy has lost its link."""
-        if any(slot.second and not slot.second.is_connected for slot in self._roster.slots):
-            return False
-        return not self._exact.is_complete and all(
-            (copy := slot.working) and _is_back(copy) and not (slot.successor or copy.from_snapshot)
+        """Whether every group steps, and no copy is starting, moving or without its link."""
+        return not self._exact.is_computed and all(
+            slot.working
+            and _is_back(slot.working)
+            and not slot.successor
+            and (_is_back(slot.second) if slot.second else slot.is_alone)
             for slot in self._roster.slots
         )
 
     def tick(self) -> None:
         for slot in self._roster.slots:
+            for copy in filter(None, (slot.working, slot.second)) if slot.marks.group.exact_state else ():
+                self._feeder.tell_stored(copy)
             if slot.successor:
                 self._tend_successor(slot.successor)
             if self._needs_copy(slot):
                 self._tend(slot)
-            elif slot.working and slot.working.host.load.draining and not self._repeats.needs_host(slot):
+            elif slot.working and slot.working.host.load.draining and not self._seconds.needs_host(slot):
                 self._roster.retire(slot.working)  # its rows are here, and the next master can rebuild it
                 self._record.drained_groups.append(slot.marks.index)
                 self._changed = True
-        self._repeats.tick()
+        self._seconds.tick()
 
     def _tend(self, slot: Slot) -> None:
         copy, now_s = slot.working, self._clock.now_s
@@ -233,10 +197,9 @@ class CopySupervisor:
             ):
                 self._rebuild(slot)
         elif copy.host.quiet_s >= DEAD_S:
-            if any(host.steady for host in self._candidates(slot)):
+            heirs = [second.host] if (second := self._stand_in(slot)) else self._candidates(slot)
+            if any(host.steady for host in heirs):
                 self.drop(copy, copy.host.quiet_s)
-        elif copy.host.quiet_s >= SUSPECT_S and slot.successor is None and _merits_standby(copy):
-            self._start_standby(copy)
         elif not copy.is_connected:
             if copy.host.connected:
                 self._roster.attach(copy)
@@ -246,68 +209,35 @@ class CopySupervisor:
             self._roster.release(copy)
             slot.history.replays = True
             self._rebuild(slot)
-        elif self._needs_audit(copy):
-            self._start_audit(copy)
         elif moves.is_due(copy.name, copy.host, copy.outlook):
-            hosts = moves.destinations(copy.host, copy.outlook, self._move_candidates(slot), now_s)
-            self._start(slot, Role.MOVING, hosts)
+            self._move(copy)
 
-    def _move_candidates(self, slot: Slot) -> list[Host]:
-        """On an unlike host, a pure group must be computed twice after all. That may outlast its run."""
-        candidates, end_step = self._candidates(slot), self._exact.end_step
-        outlasts = slot.step_cost_s * end_step * self._steps_per_s > end_step - slot.marks.real
-        return (outlasts and slot.purity.takers(candidates, slot.marks.group)) or candidates
+    def _move(self, copy: Copy) -> None:
+        """Only a host that drains or lags gives it up to the second copy's."""
+        slot, candidates = copy.slot, self._candidates(copy.slot)
+        if slot.second and not moves.is_due(copy.name, copy.host, None):
+            candidates = [host for host in candidates if host is not slot.second.host]
+        self._start(
+            slot, Role.MOVING, moves.destinations(copy.host, copy.outlook, candidates, self._clock.now_s)
+        )
 
     def _is_overtaken(self, copy: Copy) -> bool:
         """Whether a copy that is being rebuilt is behind the second."""
-        second = copy.slot.history.lost_at is not None and self._repeats.stand_in(copy.slot)
-        return bool(second and not copy.from_snapshot and copy.stream.done < _reached_step(second))
+        second = copy.slot.history.lost_at is not None and self._stand_in(copy.slot)
+        return bool(second and not copy.stood_in_step and copy.stream.done < _reached_step(second))
 
-    def _start_standby(self, copy: Copy) -> None:
-        slot, quiet_s = copy.slot, copy.host.quiet_s - HEARD_S
-        if self._repeats.stand_in(slot) and not self.may_restore(slot):
-            return
-        if self._clock.now_s >= slot.history.next_standby_s:
-            heard = [host for host in self._candidates(slot) if host.quiet_s <= quiet_s and host.steady]
-            if self._start(slot, Role.STANDBY, heard):
-                slot.history.next_standby_s = self._clock.now_s + DEAD_S
-
-    def _start_audit(self, copy: Copy) -> None:
-        slot, history, candidates = copy.slot, copy.slot.history, self._candidates(copy.slot)
-        spent = slot.marks.real >= (self._feeder.ceiling if copy.from_snapshot else self._exact.end_step)
-        crowded_out = not candidates or history.lost_on.total() >= _AUDIT_TRIES
-        if second := self._repeats.stand_in(slot):
-            self._roster.enlist(second)
-        elif second := self._repeats.starting(slot):
-            if not second.is_connected or second.host.rations(slot.marks.group):
-                return  # its host may not know it yet
-            self._roster.enlist(second)
-        elif spent or (copy.from_snapshot and crowded_out):  # it is of no more use, and may hold the seat
-            self._roster.release(copy)
-            self._record.drained_groups.append(slot.marks.index)
-            history.replays, history.trouble = True, None
-            history.shunned.pop(copy.host.name, None)
-            self._rebuild(slot)
-        elif not self._start(slot, Role.AUDIT, candidates):
-            return
-        self._changed = True
+    def _stand_in(self, slot: Slot) -> Copy | None:
+        second = self._seconds.stand_in(slot)
+        return second if second and not (second.from_snapshot and slot.history.suspicion) else None
 
     def _tend_successor(self, copy: Copy) -> None:
         working = copy.slot.working
-        needless = copy.role is Role.STANDBY and working and _is_back(working)
-        # Its run waits for an audit, so that outlives a broken link as a working copy does.
-        awaited = copy.role is Role.AUDIT and copy.host.quiet_s < DEAD_S
-        if awaited and not copy.is_connected:
-            if copy.host.connected:
-                self._roster.attach(copy)
-        elif needless or not (awaited or (copy.is_connected and copy.host.reachable)):
+        if not (copy.is_connected and copy.host.reachable):
             self._roster.release(copy)
         elif self._clock.now_s - copy.placed_s < _patience_s(copy):
             self.follow(copy)
         elif working and working.host.load.draining:
             self.drop(working)
-        elif awaited and (working is None or working.from_snapshot or self._needs_audit(working)):
-            self.follow(copy)
         else:
             self._roster.release(copy)
 
@@ -315,55 +245,45 @@ class CopySupervisor:
         """A successor only repeats steps, until it takes over."""
         self._feeder.feed(copy, min(copy.slot.marks.real, copy.slot.marks.limit()))
 
-    def _start(self, slot: Slot, role: Role, candidates: list[Host]) -> Copy | None:
-        if not candidates:
-            return None
-        orphan = role is not Role.MOVING
-        shunned = slot.history.lost_on + Counter([slot.second.host] if slot.second else [])
-        host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, orphan)
-        awaits_audit = role in (Role.WORKING, Role.STANDBY) and self._would_restore(slot)
-        awaits_audit &= _is_audited(slot.outlook) and not (slot.second or slot.successor)
-        if awaits_audit and not self._repeats.hurry(slot, host, candidates):
-            slot.history.replays = True  # or its audit would wait for its seat
-        return self._launch(self._roster.reserve(slot, host, role, urgent=True))
+    def _start(self, slot: Slot, role: Role, candidates: list[Host]) -> None:
+        if candidates:
+            shunned = slot.history.lost_on + Counter([slot.second.host] if slot.second else [])
+            shunned.update(host for host in candidates if host.name in self._differences.outvoted_hosts(slot))
+            is_working = role is Role.WORKING
+            host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, is_working)
+            self._launch(self._roster.reserve(slot, host, role, urgent=True))
 
-    def _launch(self, copy: Copy) -> Copy:
-        slot, marks = copy.slot, copy.slot.marks
-        snapshots, awaited = self.may_restore(slot), copy.role in (Role.WORKING, Role.STANDBY)
-        copy.may_restore, copy.repeats = awaited and self._would_restore(slot), True
-        if copy.may_restore and slot.successor and slot.successor.role is Role.AUDIT:
-            slot.successor.repeats = False  # the snapshot may be its own
-        snapshot_step = max(self._exact.saved_step - SNAPSHOT_MARGIN_STEPS, 0) if copy.may_restore else 0
+    def _launch(self, copy: Copy) -> None:
+        slot, marks, moving = copy.slot, copy.slot.marks, copy.role is Role.MOVING
+        image_step = 0 if moving and slot.history.lost_on else self._image_step(slot)
+        is_behind = marks.given.get(slot.second_line, -1) < marks.given.get(slot.working_line, -1)
+        if is_behind and not (image_step or moving or slot.second or slot.interim):
+            # Its replay then counts as the second computation, and the lost line's snapshots remain of use.
+            slot.swap_lines()
+            copy.line = slot.working_line
+        copy.may_restore, slot.started_s = image_step > 0, self._clock.now_s
         beginning = self.exchange.beginnings[marks.index]
-        start = Start(copy.name, copy.stream.turn, snapshots, beginning, snapshot_step, marks.real)
+        start = Start(copy.name, copy.stream.turn, self.may_restore(slot), beginning, image_step, marks.real)
         if slot.working and slot.working.outlook:
             start.cores = slot.working.outlook.cores
-        start.moving = copy.role is Role.MOVING
-        saves_on = not slot.purity.has_fallen or self._repeats.stand_in(slot)
-        if start.moving and saves_on and self._would_restore(slot) and not slot.history.lost_on:
-            start.image_step = self._roster.image_step(slot)
-            copy.may_restore = start.image_step > 0
+        start.moving = moving
         # Only one, since the snapshot that the vault lists may be damaged.
-        start.second_chance = snapshot_step > 0 and slot.history.lost_on.total() <= 1
+        start.second_chance = image_step > 0 and not moving and slot.history.lost_on.total() <= 1
         self._roster.send(copy, start)
-        return copy
 
     def _rebuild(self, slot: Slot) -> None:
-        history, successor = slot.history, slot.successor
+        history, successor, second = slot.history, slot.successor, self._stand_in(slot)
         history.lost_at = history.lost_at or self._clock.unix_s
-        # An audit may be far behind, so the run goes on from a snapshot beside it, if there is room.
-        beside = successor and successor.role is Role.AUDIT and self.may_restore(slot) and history.losses <= 1
-        if beside and slot.marks.real < self._exact.end_step:
-            successor = None if self._candidates(slot) else successor
+        reached = _reached_step(second) if second else -1
         was_declined = any(until_s > self._clock.now_s for until_s in history.shunned.values())
-        restores = self._would_restore(slot) and not was_declined
-        if not (slot.successor or restores) and (successor := self._repeats.stand_in(slot)):
-            successor.stood_in_step = _reached_step(successor)
-            self._roster.enlist(successor)
-        if successor:
+        is_far_behind = (self._image_step(slot) - reached) * slot.step_cost_s >= _FAR_BEHIND_S
+        if successor and successor.stream.done >= reached:
             self._roster.promote(successor)
             if successor.stream.attached:
                 self.list_if_rebuilt(successor)
+        elif second and (was_declined or not is_far_behind):
+            second.stood_in_step = reached
+            self._roster.enlist(second)
         else:
             self._start(slot, Role.WORKING, self._homes(slot))
         self._changed = True if slot.working else self._changed
@@ -371,21 +291,23 @@ class CopySupervisor:
     def drop(self, copy: Copy, silent_s: float = 0.0) -> None:
         """Give up on a copy. A working one is replaced at once, unless copies keep being lost."""
         slot, history, working = copy.slot, copy.slot.history, copy.role is Role.WORKING
-        losses.note(copy, self._clock.now_s)
+        if copy.role is Role.SECOND:
+            self._seconds.replace(copy)
+            return
+        if copy.role is not Role.INTERIM:
+            losses.note(copy, self._clock.now_s)
         self._roster.release(copy)
         if working:
             self._changed = True
             history.lost_at = history.lost_at or self._clock.unix_s - silent_s
             if self._needs_copy(slot):
                 self._tend(slot)
-                if (heir := slot.working) and heir.stream.attached and heir.yields_to_audit:
-                    self._tend(slot)
 
-    def replay(self, slot: Slot) -> None:
-        """Replace a working copy that has failed by one from step 0, on another host if there is one."""
+    def replay(self, slot: Slot, witnesses: Callable[[Copy], bool]) -> None:
+        """Replace a working copy that has failed by one that `witnesses`, on another host if there is one."""
         slot.history.replays = True
         self._record.drained_groups.append(slot.marks.index)  # no fault is known, so it is listed as a move
-        if slot.second and not slot.purity.holds:  # it may have met the same passing trouble
+        if slot.second and not witnesses(slot.second):
             self._roster.release(slot.second)
         if copy := slot.working:
             losses.note(copy, self._clock.now_s)
@@ -425,15 +347,6 @@ class CopySupervisor:
             each.is_pure and each.unit in slot.marks.units and each.to_step < before_step for each in rebuilds
         )
 
-    def note_impure_rows(self, copy: Copy) -> None:
-        """A restored copy has given new ones. Status then shows that the run owes an audit."""
-        rebuilds = self._record.recoveries + self._record.moves
-        own = [each for each in rebuilds if each.unit in copy.slot.marks.units]
-        latest = max((each.number for each in own), default=0)
-        for each in own:
-            if each.number == latest and each.is_restore and not each.needs_audit:
-                each.needs_audit = self._changed = True
-
     def distrust_snapshots(self, slot: Slot, unit: int | None = None) -> None:
         """For the rest of this run. The build of a `unit` that gave wrong rows gets no more in any run."""
         marks, slot.history.suspicion = slot.marks, None
@@ -444,7 +357,7 @@ class CopySupervisor:
             self._changed = True
 
     def note_outlook(self, copy: Copy, outlook: Outlook, steps_per_s: float) -> None:
-        self._steps_per_s, steps_left = steps_per_s, self._exact.end_step - copy.slot.marks.real
+        steps_left = self._exact.end_step - copy.slot.marks.real
         if not moves.is_worth_it(outlook, steps_left, steps_per_s):
             outlook.move_to = copy.outlook.move_to if copy.outlook else None
         copy.outlook = outlook
@@ -454,28 +367,15 @@ class CopySupervisor:
     def take_over(self, copy: Copy, steps_per_s: float) -> None:
         """Once a successor has nearly caught up."""
         slot = copy.slot
-        if copy.role is Role.MOVING and copy.needs_confirming and not self._repeats.stand_in(slot):
-            self.drop(copy)  # its audit would hold the run up, where a move from step 0 does not
-            return
         draining = bool(slot.working and slot.working.host.load.draining)
         behind = slot.marks.real - copy.stream.done
         in_bulk = copy.stream.bulk and behind > 0
         slack_steps = moves.takeover_steps(copy.host, draining, steps_per_s)
-        if copy.trails and slot.ageing.step - copy.stream.done <= slack_steps:
-            copy.has_caught_up = True  # the restored copy now waits, so that the two never share a second
-        if in_bulk or behind > slack_steps or (copy.trails and not copy.is_level):
+        if in_bulk or behind > slack_steps:
             self.follow(copy)
             return
-        self.promote(copy)
-
-    def promote(self, copy: Copy) -> None:
-        # A restored copy that is older than its audit owes it nothing, so it can go on to check it in turn.
-        old = copy.slot.working
-        audited = old and old.stream.attached and old.placed_s < copy.placed_s
-        if old and audited and copy.trails and copy.is_level and self._repeats.would_keep(copy.slot, False):
-            self._roster.demote(old)
         self._roster.promote(copy)
-        if copy.slot.history.lost_at is None:
+        if slot.history.lost_at is None:
             self._list(self._record.moves, copy, self._clock.now_s - copy.placed_s)
         else:
             self._changed = True
@@ -492,10 +392,11 @@ class CopySupervisor:
             history.lost_at, history.losses = None, 0
 
     def _list(self, entries: list[Recovery], copy: Copy, seconds: float) -> None:
-        steps = copy.restored_step or copy.stood_in_step, max(copy.stream.done, copy.stood_in_step)
+        steps = copy.stood_in_step or copy.restored_step or 0, max(copy.stream.done, copy.stood_in_step)
         record = self._record
         number = 1 + max((each.number for each in record.recoveries[-1:] + record.moves[-1:]), default=0)
-        origin = copy.from_image, copy.from_image and copy.is_pure, copy.stood_in_step > 0
+        from_image = copy.from_image and not copy.stood_in_step
+        origin = from_image, from_image and copy.is_pure, copy.stood_in_step > 0
         entries += [
             Recovery(unit, *steps, round(max(seconds, 0), 3), number, *origin)
             for unit in copy.slot.marks.units

@@ -10,10 +10,9 @@ class Role(Enum):
     """What a copy is for."""
 
     WORKING = auto()  # gives the group's new rows
-    AUDIT = auto()  # replays from step 0 to confirm the working copy's rows, and then takes over
     MOVING = auto()  # catches up on a better host, and then takes over
-    STANDBY = auto()  # catches up while the working copy's host is silent, and takes over if that is dead
-    SECOND = auto()  # gives the saved rows again, without which the run does not finish
+    SECOND = auto()  # gives the rows again, without which none is saved
+    INTERIM = auto()  # does so too, until a new second copy has caught up
     RETIRED = auto()  # has been taken over from, and is kept until that is saved
 
 
@@ -25,8 +24,8 @@ class Event(Enum):
     DECLINED = auto()  # its host will not have it
     TROUBLE = auto()  # it could not start, or take a step that the group has taken before
     SUSPECT = auto()  # it came from a snapshot, and failed or crashed
-    STRAYED = auto()  # it came from a snapshot, and gave other rows
-    DIFFERED = auto()  # it began at step 0, and gave other rows than those that have left its stage
+    IMPURE = auto()  # it came from a snapshot that is not a pure image, or is pure no more
+    DIFFERED = auto()  # it gave other rows than those that have left its stage
     CONTRADICTED = auto()  # the same, or the working copy's failure, in rows that have not
     FAILED = auto()  # a model reported a failure in a new step
     CRASHED = auto()  # a model crashed or hung in a new step
@@ -38,36 +37,34 @@ class Action(Enum):
     IGNORE = auto()
     LIST = auto()  # list the recovery, once it has caught up
     TAKE_OVER = auto()  # once it has nearly caught up
-    FOLLOW = auto()  # keep it level with the working copy
-    REPEAT = auto()  # send it more of the saved steps
-    REPLACE = auto()  # release it, and start the second computation again
+    REPEAT = auto()  # send it more of the released steps
+    REPLACE = auto()  # release it, and start another second copy
     DROP = auto()  # release it; the group gets another if it needs one
     SHUN = auto()  # drop it, and leave its host alone for a while
     QUEUE = auto()  # shun it; after long enough, the run gives up its places and queues for all of them
     RETRY = auto()  # shun it, and show the reason while the run waits
     REPLAY = auto()  # drop it for a copy from step 0, which judges the snapshot; an image gets a second try
-    RECHECK = auto()  # note it for a replay to judge, and drop it; if a second differs too, fail the run
-    REWIND = auto()  # forget the rows that have not left the stage, and rebuild all its groups
-    FAIL = auto()  # fail the run at that step, if a second copy fails there too
-    TREAT = (
-        auto()
-    )  # let `scenario.semantics.init_search` find out whether it is a need, a trouble or the run's failure
+    FROM_0 = auto()  # drop it for a copy from step 0, and blame nothing
+    VOTE = auto()  # drop it for a copy of a new line, which decides who was right
+    REWIND = auto()  # forget the rows that have not left the stage, and rebuild its working copies
+    FAIL = auto()  # fail the run at that step, if another copy fails there too
+    TREAT = auto()  # let `init_search` find out whether it is a need, a trouble or the run's failure
     STRIKE = auto()  # drop it; after enough of these in one step, fail the run
 
 
 _A = Action
 _ROWS = {
-    #                    WORKING     AUDIT         MOVING        STANDBY     SECOND      RETIRED
-    Event.REPEATED:     (_A.LIST,    _A.TAKE_OVER, _A.TAKE_OVER, _A.FOLLOW,  _A.REPEAT,  _A.IGNORE),
-    Event.LOST:         (_A.DROP,    _A.DROP,      _A.DROP,      _A.DROP,    _A.REPLACE, _A.IGNORE),
-    Event.DECLINED:     (_A.QUEUE,   _A.SHUN,      _A.SHUN,      _A.DROP,    _A.REPLACE, _A.IGNORE),
-    Event.TROUBLE:      (_A.RETRY,   _A.RETRY,     _A.SHUN,      _A.DROP,    _A.REPLACE, _A.IGNORE),
-    Event.SUSPECT:      (_A.REPLAY,  _A.DROP,      _A.DROP,      _A.DROP,    _A.REPLACE, _A.IGNORE),
-    Event.STRAYED:      (_A.RECHECK, _A.RECHECK,   _A.RECHECK,   _A.RECHECK, _A.RECHECK, _A.IGNORE),
-    Event.DIFFERED:     (_A.RECHECK, _A.RECHECK,   _A.RECHECK,   _A.RECHECK, _A.RECHECK, _A.IGNORE),
-    Event.CONTRADICTED: (_A.REWIND,  _A.REWIND,    _A.REWIND,    _A.REWIND,  _A.REWIND,  _A.IGNORE),
-    Event.FAILED:       (_A.FAIL,    _A.DROP,      _A.DROP,      _A.DROP,    _A.REPLACE, _A.IGNORE),
-    Event.CRASHED:      (_A.STRIKE,  _A.DROP,      _A.DROP,      _A.DROP,    _A.REPLACE, _A.IGNORE),
+    #                    WORKING     MOVING        SECOND      INTERIM     RETIRED
+    Event.REPEATED:     (_A.LIST,    _A.TAKE_OVER, _A.REPEAT,  _A.REPEAT,  _A.IGNORE),
+    Event.LOST:         (_A.DROP,    _A.DROP,      _A.REPLACE, _A.DROP,    _A.IGNORE),
+    Event.DECLINED:     (_A.QUEUE,   _A.SHUN,      _A.REPLACE, _A.DROP,    _A.IGNORE),
+    Event.TROUBLE:      (_A.RETRY,   _A.SHUN,      _A.REPLACE, _A.DROP,    _A.IGNORE),
+    Event.SUSPECT:      (_A.REPLAY,  _A.DROP,      _A.REPLAY,  _A.DROP,    _A.IGNORE),
+    Event.IMPURE:       (_A.FROM_0,  _A.DROP,      _A.IGNORE,  _A.DROP,    _A.IGNORE),
+    Event.DIFFERED:     (_A.VOTE,    _A.VOTE,      _A.VOTE,    _A.VOTE,    _A.IGNORE),
+    Event.CONTRADICTED: (_A.REWIND,  _A.REWIND,    _A.REWIND,  _A.DROP,    _A.IGNORE),
+    Event.FAILED:       (_A.FAIL,    _A.DROP,      _A.REPLACE, _A.DROP,    _A.IGNORE),
+    Event.CRASHED:      (_A.STRIKE,  _A.DROP,      _A.REPLACE, _A.DROP,    _A.IGNORE),
 }  # fmt: skip
 
 ACTIONS = {(role, event): action for event in Event for role, action in zip(Role, _ROWS[event], strict=True)}

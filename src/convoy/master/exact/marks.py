@@ -10,6 +10,8 @@ from convoy.scenario.model.plan import Group, Plan
 from convoy.scenario.model.schedule import Schedule
 
 UNLIMITED = 1 << 60
+TWIN = -1
+"""Stands for the line of a copy that began at an image of the first copy. See `ExactRun.note_given`."""
 
 
 @dataclass(slots=True, eq=False)
@@ -17,7 +19,7 @@ class Stage:
     """A feedback loop's groups, or one group that is in no loop with another."""
 
     index: int
-    released: int  # rows up to here are checked and confirmed in all its groups, and may leave it
+    released: int  # rows up to here are checked in all its groups, and may leave it
     groups: list[Marks] = field(default_factory=list)
     readers: list[Marks] = field(default_factory=list)  # in later stages
 
@@ -44,8 +46,9 @@ class Marks:
     checked: int  # the last step that it is known to have taken on the right inputs
     real: int  # the last row that its real units have sent
     proven: int  # the last row known to be exact, from real units or from scouts
-    confirmed: int = UNLIMITED  # its rows after this come from a restored snapshot, which may be wrong
-    repeated: int = -1  # two copies have given its rows up to here
+    given: dict[int, int] = field(default_factory=dict)  # by line: the last row that it has given
+    agreed: int = -1  # two copies have given its rows up to here, so they may be saved
+    repeated: int = -1  # two lines have, so its run may finish there
     unchecked: deque[tuple[int, int, int]] = field(default_factory=deque)  # first step, count, digest
     inner: list[tuple[Marks, Schedule]] = field(default_factory=list)  # how it reads its stage's producers
     outer: list[tuple[Stage, Schedule]] = field(default_factory=list)
@@ -57,14 +60,11 @@ class Marks:
     def units(self) -> list[str]:
         return [unit.name for unit in self.group.spec.units]
 
-    def limit(self, unconfirmed_too: bool = False) -> int:
+    def limit(self) -> int:
         """The last step whose inputs are all exact."""
         limit = self.outer_limit
         for producer, schedule in self.inner:
-            row = producer.proven
-            if producer.confirmed < row and not unconfirmed_too:
-                row = max(producer.confirmed, self.stage.released)
-            fed = schedule.last_fed_step(row)
+            fed = schedule.last_fed_step(producer.proven)
             if fed < limit:
                 limit = fed
         return limit

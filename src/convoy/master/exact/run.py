@@ -1,21 +1,20 @@
 """Which of a run's rows are exact, which may be saved, and how the run ends.
 
-A real row is *checked* once the digest of the inputs that gave it equals that of its producers' rows. A
-restored snapshot may go wrong at any step, so its rows are *confirmed* only once units that began at step 0
-have given them too. A row is *released* once all the groups of its stage have that step checked and
-confirmed, and only released rows reach a later stage or the log. So by induction over steps, saved rows are
-lockstep's, if each model repeats itself. A run finishes only once a second copy of each group has shown that.
+A real row is *checked* once the digest of the inputs that gave it equals that of its producers' rows. It is
+*released* once all the groups of its stage have that step checked, and only released rows reach a later stage
+or the log. It is *agreed* once two copies have given it, and only agreed rows are *saved*. So by induction
+over steps, saved rows are lockstep's, unless two copies go wrong in the same way.
 
-Releases up to 0.4.0 saved unconfirmed rows. A run that they began saves no more until those are confirmed.
+Rows that wait long for their second copy go to the log as drafts. Saved rows and drafts are both *stored*.
 """
 
 from typing import Literal, NamedTuple
 
 from convoy.master.exact import marks as marking
-from convoy.master.exact.marks import UNLIMITED, Marks, Stage
+from convoy.master.exact.marks import TWIN, Marks, Stage
 from convoy.master.exact.sheet import Past, Sheet
 from convoy.master.exact.stop_history import StopHistory
-from convoy.master.runlog import RunLog
+from convoy.master.runlog import SavedLog
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.stop_watch import Stop
@@ -47,32 +46,29 @@ class Diverged(Exception):
 
 
 class ExactRun:
-    """A run's rows and marks, from its saved step on."""
+    """A run's rows and marks, from its stored step on."""
 
     def __init__(
         self,
         plan: Plan,
-        log: RunLog,
+        log: SavedLog,
         saved_step: int,
-        unconfirmed: dict[int, int],
+        stored_step: int,
         sheet: Sheet | None = None,
         stop_history: StopHistory | None = None,
     ) -> None:
-        """Raises Unreadable if the log cannot be read yet. `unconfirmed` is as it was last saved."""
+        """Raises Unreadable if the log, which gives all stored rows, cannot be read yet."""
         self.plan = plan
-        self.saved_step = self._adopted_step = saved_step
-        self.final_step = saved_step  # rows up to here have been let go to the log, and cannot be recalled
-        self.kept_steps = 0  # so many saved rows stay in the sheet
-        self.end_step = plan.steps  # lowered to the step before a failure, or to a stop
-        self.sheet = sheet or Sheet(plan, max(saved_step, 0))
-        self.sheet.load(log, saved_step)
-        self.groups, self.stages = marking.build(plan, max(saved_step, 0))
-        self._all_confirmed = False
+        self.saved_step, self.stored_step = saved_step, stored_step
+        self.kept_steps = 0  # so many stored rows stay in the sheet
+        self.end_step = self._last_step = plan.steps  # lowered by a failure, a stop or `halt`
+        self.sheet = sheet or Sheet(plan, max(stored_step, 0))
+        self.sheet.load(log, stored_step)
+        self.groups, self.stages = marking.build(plan, max(stored_step, 0))
+        for marks in self.groups:
+            marks.agreed = saved_step
         self._failures: dict[int, Failure] = {}
-        for index, step in unconfirmed.items():
-            if step < saved_step:
-                self.groups[index].confirmed = step
-        stop_history = stop_history or StopHistory(plan, saved_step)
+        stop_history = stop_history or StopHistory(plan, stored_step)
         while not stop_history.advance(log):
             pass
         self._stop_watcher = stop_history.stop_watcher
@@ -85,22 +81,21 @@ class ExactRun:
 
     def take_first_row(self, marks: Marks, row: bytes) -> None:
         """A reading of the initialisation exchange. The last one is row 0."""
-        assert self.saved_step < 0 and marks.real == 0
+        assert self.stored_step < 0 and marks.real == 0
         self.sheet.rows[marks.index].put(0, 1, row)
 
-    def take(self, marks: Marks, count: int, block: bytes, consumed: int, restored: bool) -> None:
+    def take(self, marks: Marks, count: int, block: bytes, consumed: int) -> None:
         """The group's next real rows, and the digest of their inputs. Call `check` afterwards."""
         rows, first = self.sheet.rows[marks.index], marks.real + 1
         scouted = min(marks.proven - marks.real, count)
         if scouted and not rows.agrees(first, scouted, marks.signal_cells, block):
-            raise Inconsistent(marks.stage, None if restored else marks)
+            raise Inconsistent(marks.stage, marks)
         rows.put(first, count, block)
-        marks.confirmed = min(marks.confirmed, marks.real) if restored else UNLIMITED
         marks.real += count
         marks.proven = max(marks.proven, marks.real)
         marks.unchecked.append((first, count, consumed))
 
-    def given(self, marks: Marks, first: int, last: int, past: Past) -> bytes:
+    def rows_of(self, marks: Marks, first: int, last: int, past: Past) -> bytes:
         """Rows that the group has given before."""
         index, floor = marks.index, self.sheet.floor_step
         known = b""
@@ -113,27 +108,47 @@ class ExactRun:
 
     def compare(self, marks: Marks, first: int, last: int, block: bytes, past: Past) -> None:
         """Raises Diverged unless these are the rows that the group has given before."""
-        if (known := self.given(marks, first, last, past)) != block:
+        if (known := self.rows_of(marks, first, last, past)) != block:
             byte = next(at for at, (a, b) in enumerate(zip(known, block, strict=True)) if a != b)
             width = self.sheet.rows[marks.index].cells * CELL_BYTES
             row, at = divmod(byte, width)
             raise Diverged(first + row, at // CELL_BYTES, bytes(block[row * width : (row + 1) * width]))
 
-    def confirm(self, marks: Marks, step: int) -> None:
-        """Units that began at step 0 have given the same rows up to here."""
-        marks.confirmed = UNLIMITED if step >= marks.real else max(marks.confirmed, step)
+    def note_given(self, marks: Marks, line: int, step: int) -> None:
+        """A copy of this line has given the group's rows up to here.
 
-    def note_repeated(self, marks: Marks, step: int) -> None:
-        marks.repeated = max(marks.repeated, step)
+        A line is one computation from step 0, with all the copies that go on from its snapshots. However many
+        those are, it has one vote. A TWIN adds a vote that lets rows be saved, but lets no run finish.
+        """
+        given = marks.given
+        if step > given.get(line, -1):
+            given[line] = step
+            if len(given) > 1:
+                self._count_votes(marks)
+
+    def _count_votes(self, marks: Marks) -> None:
+        lines = sorted(step for line, step in marks.given.items() if line != TWIN)
+        marks.repeated = lines[-2] if len(lines) > 1 else -1
+        twinned = min(marks.given.get(TWIN, -1), lines[-1] if lines else -1)
+        marks.agreed = max(marks.repeated, twinned, self.saved_step)
+
+    def discount_twin(self, marks: Marks) -> None:
+        """Its votes for unsaved rows no longer count."""
+        marks.given.pop(TWIN, None)
+        self._count_votes(marks)
 
     @property
     def is_complete(self) -> bool:
         """Whether all the rows of a run that has not failed are saved."""
-        saved = self.saved_step >= self.end_step and self._failure() is None
-        # It is asked for each group on each message, and saved rows that are confirmed stay so.
-        if saved and not self._all_confirmed:
-            self._all_confirmed = all(marks.confirmed >= self.end_step for marks in self.groups)
-        return saved and self._all_confirmed
+        return self.saved_step >= self.end_step and self.failure() is None
+
+    @property
+    def is_computed(self) -> bool:
+        """Whether the run needs no new row of any group, but at most their second computation."""
+        if self.stored_step < self.end_step:
+            return False
+        failure = self.failure()
+        return not failure or all(marks.real >= failure.step for marks in self.groups[: failure.group])
 
     def check(self, marks: Marks) -> bool:
         """Check the digests whose producers' rows are exact by now. True if the stage has released more."""
@@ -146,7 +161,7 @@ class ExactRun:
                 raise Inconsistent(stage)
             marks.unchecked.popleft()
             marks.checked = first + count - 1
-        released = min([min(member.checked, member.confirmed) for member in stage.groups])
+        released = min([member.checked for member in stage.groups])
         if released <= stage.released:
             return False
         stage.released = released
@@ -159,13 +174,16 @@ class ExactRun:
         """The last step that every stage has released."""
         return min(self.end_step, *(stage.released for stage in self.stages))
 
-    def released(self, limit: int = UNLIMITED) -> int:
-        """The last step that may be saved. Rows are first searched for a stop, so none is saved after it."""
-        last = min(self.ready_step, max(limit, self.final_step))
-        self.final_step = max(self.final_step, last)
+    def storable_step(self) -> int:
+        """The last that may go to the log. Rows are first searched for a stop, so none is stored after it."""
         if self.plan.endings:
-            self._look(self.sheet, last)
-        return min(last, self.end_step)
+            self._look(self.sheet, self.ready_step)
+        return self.ready_step
+
+    @property
+    def agreed_step(self) -> int:
+        """The last step that two copies of every group have given."""
+        return min([marks.agreed for marks in self.groups])
 
     def _look(self, sheet: Sheet, last: int) -> None:
         if not self.stop and (first := self._stop_watcher.next_step) <= last:
@@ -173,21 +191,25 @@ class ExactRun:
             self.end_step = self._end()
 
     def _end(self) -> int:
-        last = self.stop.step if self.stop else self.plan.steps
+        last = min(self.stop.step, self._last_step) if self.stop else self._last_step
         return min([last, *(failure.step - 1 for failure in self._failures.values())])
 
-    def unconfirmed(self) -> dict[int, int]:
-        """By group: its last confirmed step, if an earlier release saved later rows."""
-        return {marks.index: marks.confirmed for marks in self.groups if marks.confirmed < self.saved_step}
+    def halt(self, step: int) -> None:
+        """The run is to take no later step."""
+        self._last_step = min(self._last_step, step)
+        self.end_step = self._end()
 
     @property
     def computed_step(self) -> int:
-        """The last step that every unit has taken, or -1 until row 0 is saved."""
-        taken = min(self.end_step, *(marks.real for marks in self.groups))
-        return max(taken, self.saved_step) if self.saved_step >= 0 else -1
+        """The last step that every unit has taken, once the run has its row 0."""
+        return max(min(self.end_step, *(marks.real for marks in self.groups)), self.saved_step)
 
     def note_saved(self, step: int) -> None:
         self.saved_step = step
+        self.note_stored(step)
+
+    def note_stored(self, step: int) -> None:
+        self.stored_step = max(self.stored_step, step)
         self.sheet.raise_floor(max(step - self.kept_steps, self.sheet.floor_step))
 
     def fail(self, failure: Failure) -> None:
@@ -202,10 +224,12 @@ class ExactRun:
         del self._failures[failure.group]
         self.end_step = self._end()
 
-    def _failure(self) -> Failure | None:
+    def failure(self) -> Failure | None:
         """The one that ends the run, as far as is known: the earliest, and of those the first group's."""
-        stopped = self.stop and self.stop.step == self.end_step
-        return min(self._failures.values()) if self._failures and not stopped else None
+        if not self._failures or (self.stop and self.stop.step == self.end_step):
+            return None
+        failure = min(self._failures.values())
+        return failure if failure.step - 1 == self.end_step else None
 
     def due_step(self, marks: Marks) -> int:
         """The last step that the group must take before the run can end.
@@ -213,22 +237,27 @@ class ExactRun:
         The groups before one that failed must attempt its step too, or the nearest would get the blame.
         They can, since within a step a group reads only those before it.
         """
-        return self.read_step(marks) if self.saved_step >= self.end_step else self.end_step
+        return self.read_step(marks) if self.stored_step >= self.end_step else self.end_step
 
     def read_step(self, marks: Marks) -> int:
         """The group's last row on which the run's outcome may rest."""
-        failure = self._failure()
+        failure = self.failure()
         return self.end_step + (failure is not None and marks.index < failure.group)
 
+    def repeatable_step(self, marks: Marks) -> int:
+        """The last step that a second copy may take by now."""
+        has_all = marks.stage.released >= self.end_step  # a loop never releases the step in which it failed
+        return min(marks.checked, self.read_step(marks)) if has_all else marks.stage.released
+
     def outcome(self, written_step: int) -> Failure | Literal["finished"] | None:
-        """How the run ends, once its log has the rows up to `written_step`. None if it goes on."""
-        if written_step < self.end_step or any(marks.confirmed < self.end_step for marks in self.groups):
+        """How the run ends, once the rows up to `written_step` are saved. None if it goes on."""
+        if written_step < self.end_step:
             return None
-        if (failure := self._failure()) is None:
+        if (failure := self.failure()) is None:
             return "finished" if all(marks.repeated >= self.end_step for marks in self.groups) else None
-        if any(min(marks.real, marks.confirmed) < failure.step for marks in self.groups[: failure.group]):
+        if any(marks.agreed < failure.step for marks in self.groups[: failure.group]):
             return None
-        if failure.digest is not None:
+        if failure.digest is not None and failure.step > self.sheet.floor_step:
             inputs = self.sheet.inputs(failure.group, failure.step, 1)
             if failure.digest != digest(failure.step, inputs):
                 raise Inconsistent(self.groups[failure.group].stage)
@@ -241,27 +270,19 @@ class ExactRun:
         # A reader with no delay needs one more row, if it must attempt the step that failed.
         last = self.end_step + any(m.outer_limit <= self.end_step < self.due_step(m) for m in stage.readers)
         return any(
-            first <= min(self.saved_step + 1, last) and max(last, marks.limit()) < first + count - 1
+            first <= min(self.stored_step + 1, last) and max(last, marks.limit()) < first + count - 1
             for marks in stage.groups
             for first, count, _ in marks.unchecked
         )
-
-    def recall(self, stage: Stage, step: int) -> None:
-        """Takes back the rows from `step` on of all stages in its `reach`. Rewind those afterwards."""
-        assert step > max(self.final_step, 0)
-        for each in stage.reach:
-            each.released = min(each.released, step - 1)
-            for reader in each.readers:
-                reader.update_outer_limit()
 
     def rewind(self, stage: Stage) -> None:
         """Forget every row and failure that has not left the stage. Its units must then begin again."""
         for marks in stage.groups:
             self.sheet.rows[marks.index].keep(0, stage.released + 1)
             marks.checked = marks.real = marks.proven = stage.released
-            marks.repeated = min(marks.repeated, stage.released)
+            marks.given = {line: min(step, stage.released) for line, step in marks.given.items()}
+            self._count_votes(marks)
             marks.unchecked.clear()
-            self.confirm(marks, marks.confirmed)
             if marks.index in self._failures and self._failures[marks.index].step > stage.released:
                 del self._failures[marks.index]
         self.end_step = self._end()
@@ -269,16 +290,15 @@ class ExactRun:
     def validate(self) -> None:
         """Assert every invariant. The simulators call it after each event."""
         assert self.end_step == self._end()
-        assert not self.stop or self.saved_step <= self.stop.step <= min(s.released for s in self.stages)
+        assert not self.stop or self.stored_step <= self.stop.step <= min(s.released for s in self.stages)
         for stage in self.stages:
             checked = min(marks.checked for marks in stage.groups)
-            assert max(self.saved_step, self.final_step) <= stage.released <= checked
-            assert stage.released <= max(min(marks.confirmed for marks in stage.groups), self._adopted_step)
+            assert self.saved_step <= self.stored_step <= stage.released <= checked
         for marks in self.groups:
             assert marks.checked <= marks.real <= marks.proven <= self.plan.steps
-            assert marks.confirmed == UNLIMITED or 0 <= marks.confirmed < marks.real
-            limit = marks.limit(unconfirmed_too=True)  # scouts may have proven them before the restore
-            assert marks.checked <= max(limit, self.saved_step)
+            assert marks.repeated <= marks.agreed <= marks.real
+            limit = marks.limit()
+            assert marks.checked <= max(limit, self.stored_step)
             assert marks.proven == marks.real or marks.proven <= limit
             assert marks.proven == 0 or marks.proven < self.sheet.rows[marks.index].end
             step = marks.checked

@@ -1,6 +1,6 @@
 """What a new master must know of the saved rows, to end a run at the row that its first master would have."""
 
-from convoy.master.runlog import RunLog, Unreadable
+from convoy.master.runlog import SavedLog, Unreadable
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.stop_watch import StopWatcher
@@ -26,7 +26,7 @@ class StopHistory:
         self._first = max(self._saved_step - steps, self._earliest)
         self.stop_watcher = StopWatcher(self._plan, self._first)
 
-    def advance(self, log: RunLog) -> bool:
+    def advance(self, log: SavedLog) -> bool:
         """Reads a slice. True once `stop_watcher` has seen all that matters. Raises Unreadable."""
         left_bytes = _SLICE_BYTES
         while self._plan.endings and not self.stop_watcher.stop:

@@ -10,7 +10,7 @@ from convoy.scenario.model.plan import Group, UnitSpec
 from convoy.wire.messages.hosting import PLACE_STEPS_PER_S, Load, Offer, Offered
 
 HEARD_S = 0.7  # a host that has spoken so long after another fell silent does not share its outage
-SUSPECT_S = 1.2  # of silence: two heartbeats are missing, so costly groups get standby copies
+SUSPECT_S = 1.2  # of silence: two heartbeats are missing
 UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
 DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere
 JUST_NOW_S = 1.5  # less than stalls a run, so that a supplier's death is not taken for a cut
@@ -127,14 +127,22 @@ class Host:
         """Whether any of those limits is for all its supplier's hosts together."""
         return any((each := self.offered(u)) and each.shared_seats is not None for u in group.spec.units)
 
-    def is_self_contained(self, group: Group) -> bool:
-        """Whether the group's models use no files, sockets or programs."""
-        return all(each and not each.interface.own_process for each in map(self.offered, group.spec.units))
+    def contains(self, group: Group) -> bool:
+        """Whether the group's models keep to their own memory and folders."""
+        return all(each and each.is_contained for each in map(self.offered, group.spec.units))
 
-    def is_like(self, other: "Host", group: Group) -> bool:
-        """Whether it is another host, on which a sample of the group is likely to pass."""
-        pairs = ((self.offered(unit), other.offered(unit)) for unit in group.spec.units)
-        return self is not other and all(a and b and a.likeness == b.likeness != 0 for a, b in pairs)
+    def reaches_out(self, group: Group) -> bool:
+        """Whether any of them has a server, the host's network or a shared path."""
+        return any(each and each.reaches_out for each in map(self.offered, group.spec.units))
+
+    def has_uncounted_licences(self, group: Group) -> bool:
+        """Whether any that does has no `seats`, so that nobody knows how many instances it allows."""
+        offers = map(self.offered, group.spec.units)
+        return any(each and each.reaches_out and each.limits.seats is None for each in offers)
+
+    def is_beside(self, other: "Host") -> bool:
+        """Whether the two share a machine, or may share a scratch disk."""
+        return self is other or not set(self.offer.surroundings).isdisjoint(other.offer.surroundings)
 
     def step_cost_s(self, group: Group) -> float:
         """By its probes, for those of the models that it offers."""

@@ -68,17 +68,16 @@ class Seating:
         """Likewise, and more are in use than its owner now allows, so one that is given up frees none."""
         return (supplier, copy) in self._queue.overdrawn
 
-    def taken_share(self, host: Host, group: Group, with_it: bool) -> float:
-        """Of the seats of the group's scarcest model. It is 1 if anyone waits, or might do so unseen."""
-        shares = [0.0]
+    def can_spare(self, host: Host, group: Group, one_more: bool) -> bool:
+        """Whether nobody waits for the group's seats, or might unseen, and they allow `one_more` copy."""
         for unit in group.spec.units:
             offered, model = host.offered(unit), (host.supplier, unit.model)
             if not offered or offered.seats != offered.shared_seats or model in self._awaited:
-                return 1.0
-            if offered.seats:
-                more = with_it * sum(each.model == unit.model for each in group.spec.units)
-                shares.append((self._taken[model] + more) / offered.seats)
-        return max(shares)
+                return False
+            more = one_more * sum(each.model == unit.model for each in group.spec.units)
+            if offered.seats is not None and self._taken[model] + more > offered.seats:
+                return False
+        return True
 
     def review(self) -> Iterator[tuple[Host, Tally]]:
         """The tallies that have changed."""

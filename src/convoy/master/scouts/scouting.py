@@ -102,14 +102,6 @@ class Scouting:
     def _copies(self) -> list[Copy]:
         return [member.slot.working for member in self._all if member.slot.working]
 
-    def _rests_on_snapshot(self) -> bool:
-        """A proof from rows that no audit has confirmed would be none."""
-        return any(
-            member.marks.confirmed != UNLIMITED
-            or (member.slot.working and member.slot.working.needs_confirming)
-            for member in self._all
-        )
-
     # Events
 
     def take(self, marks: Marks, scouted: Scouted) -> None:
@@ -184,9 +176,6 @@ class Scouting:
                     else:
                         late = True
         if waits and not (late or crowded):
-            return
-        if self._rests_on_snapshot():
-            self.recall()
             return
         if self._solver and not waits and now_s >= self._round_s + self.window.gap_s:
             self._proof.extend()
@@ -353,7 +342,7 @@ class Scouting:
         elif self._thrift.tick(is_crowded, self.active * steps / self._plain_steps, self._clock.lag_s):
             self.window.back_off(TOO_DEAR)  # this also ends a new try before it has cost anything
         # After a change of master, scouts would only hold up the first save of each run it took over.
-        waits = 0 < progress.first_step == self._stage.released or self._rests_on_snapshot()
+        waits = 0 < progress.first_step == self._stage.released
         if self.window.steps and not self._solver and not waits:
             self._solver = layout.new_solver(self._stage, self._exact.sheet)
             self._exact.kept_steps = _KEPT_STEPS

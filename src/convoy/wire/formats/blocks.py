@@ -51,8 +51,12 @@ def steps(data: bytes) -> range:
     return range(first_step, first_step + count)
 
 
-def cut(data: bytes, last_step: int) -> bytes:
-    """Without the rows after this step."""
-    first_step, _, cells, rows = unpack(data)
-    count = last_step + 1 - first_step
-    return pack(first_step, count, cells, rows[: count * cells * CELL_BYTES], data[0] == _WITH_BEATS)
+def cut(data: bytes, last_step: int, first_step: int = 0) -> bytes:
+    """Without the rows outside these steps."""
+    held = steps(data)
+    kept = range(max(held.start, first_step), min(held.stop, last_step + 1))
+    if kept == held:
+        return data
+    _, _, cells, rows = unpack(data)
+    start, end = ((step - held.start) * cells * CELL_BYTES for step in (kept.start, kept.stop))
+    return pack(kept.start, len(kept), cells, rows[start:end], data[0] == _WITH_BEATS)

@@ -16,13 +16,15 @@ class Kind(IntEnum):
 
     JOB = 16  # a Job, before all others; or a shared table's Numbers, followed only by an empty END
     # A Job with other platforms may follow, but only before EXCHANGE. The newest counts.
-    EXCHANGE = 17  # the initialisation exchange, once, before row 0
+    EXCHANGE = 17  # the initialisation exchange, before row 0; the newest counts
     ROWS = 18  # saved rows, packed by `wire.formats.blocks`; the mark is the last row's step
     PLACES = 19  # where the groups run, and what has befallen them; the newest counts
     END = 20  # the final RunStatus, once, after all others
     EXCHANGE_PART = 21  # of a large exchange, before the EXCHANGE record that names it; marks count them
     WARNINGS = 22  # the units' counts, if they have changed, before the ROWS of that mark; the newest counts
-    INPUT_SUMS = 23  # by which images are checked, after the ROWS of that mark; the newest counts
+    INPUT_SUMS = 23  # by which images are checked, after the rows that they cover; the newest counts
+    DRAFT_ROWS = 24  # rows that only one copy has given. Only masters read them: see `master.drafts`
+    DRAFT_WARNINGS = 25  # the steps of those rows that warned, before the rows; the newest counts
     INHERITED = 31  # empty. It follows the records that were copied from a run that lost its brokers
 
 

@@ -12,7 +12,7 @@ PLACE_STEPS_PER_S = 100  # a place is sized for a run of this pace
 
 MOST_STUCK = 2000
 
-Stuck = Literal["stopped", "disk", "closings"]  # why a worker does not get on, through no fault of a model's
+Stuck = Literal["stopped", "disk"]  # why a worker does not get on, through no fault of a model's
 
 # Hosts are other companies' machines, and masters compute with their figures. The decoder enforces these
 # bounds, which also keep NaN out, and a figure beyond them closes the link.
@@ -51,7 +51,8 @@ class Offered(Struct):
     start: ProbedStart = ""
     probed_stop_s: Amount = 0.0  # the stop time that its probe told it, if any
     limits: Limits = Limits()  # from which `seats` and `shared_seats` follow
-    likeness: Count = 0  # of a pure model: a host with the same number can take this one's samples
+    is_contained: bool = False  # it keeps to its own memory and folders
+    reaches_out: bool = False  # it has a server, the host's network or a shared path
     sent_ahead: bool = False  # `interface` only names the build. The whole is the last that this link carried
 
 

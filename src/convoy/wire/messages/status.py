@@ -43,7 +43,7 @@ class Recovery(Struct):
     from_image: bool = False
     is_pure: bool = False  # of such an image: nothing but its inputs had reached it by `to_step`
     stood_in: bool = False  # nothing was restored, as its second copy had come to `from_step`
-    needs_audit: bool = False  # it was restored, and has since given a new row while it was not pure
+    needs_audit: bool = False  # only in runs from before 0.7.0
 
     @property
     def is_restore(self) -> bool:
@@ -121,9 +121,9 @@ class RunStatus(Struct):
     is_starting: bool = False  # its pace says little yet
     uncrowded_steps_per_s: float | None = None  # if it waits for CPU: what it might make otherwise
     computed_step: int | None = None  # the last that every unit has taken; it may go down
-    repeated_step: int | None = None  # the last that every unit has taken twice; it may go down
-    repeating_s: float = 0.0  # how long that is likely to go on after the last row is saved
-    # Later rows are not served: a replay from step 0 disputes them, or 0.4.0 saved them from a snapshot.
+    repeated_step: int | None = None  # the last that two independent copies of every unit have taken
+    repeating_s: float = 0.0  # how long that is likely to go on after the last step
+    # Only of a run that ended before 0.7.0: later rows are not served, as they may be wrong.
     confirmed_step: int | None = None
     submitted_by: str | None = None  # these three come from the directory, and are in no run's log
     cancelled_by: str | None = None
@@ -149,8 +149,13 @@ class RunStatus(Struct):
 
     @property
     def is_repeating(self) -> bool:
-        """Whether all its rows are saved, and it waits only for their second computation."""
-        return self.state == "running" and self.saved_step == self.steps
+        """Whether it has taken all its steps, and waits only for their second computation."""
+        return self.state == "running" and self.reached_step == self.steps
+
+    @property
+    def reached_step(self) -> int | None:
+        """How far it has come. Where a model allows only one instance, that is far beyond `saved_step`."""
+        return None if self.saved_step is None else max(self.saved_step, self.computed_step or -1)
 
     @property
     def is_out_of_reach(self) -> bool:

@@ -89,13 +89,13 @@ class Reserve(ForCopy):
     cores: Amount
     memory_bytes: int
     urgent: bool
-    second: bool = False  # it computes saved rows again, so a host that is draining or busy takes it too
+    second: bool = False  # it computes rows again, so a host that is draining or busy takes it too
     last_resort: bool = False  # its master knows that the host drains, and has no other for it
     person: int = 0  # tells its submitter from the customer's other people, for their shares
     share: CompanyShare = 1.0  # the customer's, as the operator has set it
     one_of_many: bool = False  # of a large batch, of which the host's queue holds only a few
     is_short: bool = False  # its run has few steps
-    is_early: bool = False  # a second copy beside the working one, which it paces
+    is_early: bool = False  # a second copy beside the working one, and not after it
 
 
 class Start(ForCopy):
@@ -112,12 +112,8 @@ class Start(ForCopy):
     care: Care = Care()  # of a new run's copy
     is_open: bool = False  # an earlier copy has shown that no runner can contain it
     input_sum: InputSum | None = None  # the log's, at or after `snapshot_step`. No image is restored without
-    image_step: int = 0  # as `snapshot_step`, for a move or a second copy, which restore nothing but images
-    line: int | None = None  # of a second copy: it shares images only with the second copies of this number
+    line: Count = 0  # it restores and takes only the snapshots of this line
     needs_origin: bool = True  # as in the group's last Outlook
-    stretch: tuple[int, int] | None = None  # a pure copy takes an image at one step, and sums up at the other
-    is_sample: bool = False  # a second copy that is to begin at that image
-    replay_s: Amount = 0.0  # what all its steps would take such a one, which waits no longer for that image
 
 
 class StartPart(ForCopy):
@@ -172,20 +168,21 @@ class Attach(ForCopy):
     epoch: int
     turn: int
     held_step: int
-    second: bool = False  # it only computes rows again, so it is not moved, nor restored from
-    saved_step: int = 0  # as in Inputs, so that a long replay need not send its compared rows again
+    second: bool = False  # it only computes rows again
+    stored_step: int = 0  # as in Inputs, so that a long replay need not send its compared rows again
     failed_step: int = 0  # the run is to fail there, so the row of that step comes in a block of its own
 
 
 class Inputs(ForCopy):
-    """Exact input rows for the real units. With none, it only brings `saved_step`."""
+    """Exact input rows for the real units. With none, it only brings the last two steps."""
 
     turn: int
     first_step: int
     count: int
     rows: bytes  # see `pack_rows` in row_deltas.py
-    saved_step: int  # the copy may forget its rows up to here, and store snapshots up to here
+    stored_step: int  # the log has the rows up to here, so the copy may forget them
     bulk: bool  # part of a long replay, which waits behind other traffic
+    snapshot_step: int = -1  # it may send snapshots up to here to the vault
 
 
 class Guess(ForCopy):
@@ -214,7 +211,8 @@ class Release(ForCopy):
 
     epoch: int
     run_over: bool
-    rows_saved: bool = False  # all the run's are, so no snapshot will be restored
+    hands_over: bool = False  # its seats go to its group's second copy
+    spent_lines: Annotated[tuple[Count, ...], Meta(max_length=2)] = ()  # whose snapshots are of no more use
 
 
 class Forget(Message):
@@ -268,7 +266,7 @@ class Attached(ForCopy):
     window_steps: Count = 0  # of its last Guess, from which a new master goes on
     from_image: bool = False
     is_pure: bool = False  # as in Outputs. Any image that it came through was shown to hold the same memory
-    worked_step: Count = 0  # the last that it took in an earlier turn, other than as a second copy
+    warned: Annotated[tuple[int, ...], Meta(max_length=limits.UNITS)] | None = None  # as it began, if it did
     grants: tuple[int, ...] = ()  # a digest for each path, server and network that a unit may reach
     needs: tuple[tuple[int, ...], ...] = ()  # with one grant from each, another copy reaches as much
 
@@ -286,7 +284,6 @@ class Outputs(ForCopy):
     warned: Warned | None = None
     input_sum: int | None = None  # at its last step, from a copy that has taken or restored an image
     is_pure: bool = False  # nothing but its inputs has reached it, since step 0
-    memory_sum: int | None = None  # of a pure copy past its stretch's end: its memory there and at step 0
 
 
 class Scouted(ForCopy):
@@ -343,7 +340,6 @@ class Outlook(ForCopy):
     crowded_s: Amount = 0.0  # how much longer, if all its host's copies were rebuilt at once
     move_to: Remark | None = None  # its host asks to be rid of it, and names one that has room
     move_s: Amount = 0.0  # how long a copy from step 0 would take to catch up
-    has_images: bool = False  # pure ones, so no replay from step 0 would follow a restore
     needs_origin: bool = True  # initialising a new copy takes less than fetching what that would give it
 
 

@@ -1,0 +1,417 @@
+"""Keeps a second copy of every group, which gives its rows again so that they can be saved.
+
+It starts at row 0, on another host where there is one, has no scouts, and takes only released rows. A group
+that may have only one instance is *alone*: its rows become drafts, and its second copy follows when there is
+room, at the latest in the working copy's place after the last step.
+
+While a new second copy replays, an *interim* one can keep saving going. That is the old second copy, if it is
+only leaving its host. Or it is a twin: a copy of a pure working copy, from an image at a step that two copies
+have given. See journal/two-copies.md.
+
+If no host has a group's platforms by the last row, its second copy may have other ones. Equal rows confirm
+the run all the same, and other rows count only against those platforms.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+
+from convoy.master.copies import failure
+from convoy.master.copies.copy import Copy, Slot
+from convoy.master.copies.differences import Differences
+from convoy.master.copies.feeder import Feeder
+from convoy.master.copies.mishaps import Mishap
+from convoy.master.copies.roster import Roster
+from convoy.master.copies.table import Event, Role
+from convoy.master.exact.marks import Stage
+from convoy.master.exact.run import ExactRun
+from convoy.master.placement import moves, repinning
+from convoy.master.placement.drawing import draw
+from convoy.master.placement.host import DEAD_S, UNREACHABLE_S, Host
+from convoy.master.runlog import ExchangeRecord
+from convoy.master.surroundings import Surroundings
+from convoy.scenario.model.plan import Group
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS, Start
+
+_REST_S, _BLOCK_STEPS = (
+    0.4,
+    4096,
+)  # between its blocks, each an exchange, unless so many steps wait
+_TRIES_ELSEWHERE = 3  # on each other host, before it shares the working copy's
+_MAKE_ROOM_S = 1.0  # a second copy that has no place elsewhere by then takes the working copy's
+_ELSEWHERE_S = 5.0  # if that is gone, another host is asked after this
+_LONGEST_RETRY_S = 5.0
+_TROUBLE_FROM_LOSSES = 3
+_TWIN_FROM_S = 1.0  # of CPU that a second copy has yet to replay
+_TWIN_AGAIN_S = 10.0
+_LEAVING_S = 60.0  # a draining host keeps an interim copy no longer
+
+
+class Seconds:
+    """Starts, feeds and replaces the second and interim copies of one run."""
+
+    def __init__(
+        self, exact: ExactRun, roster: Roster, feeder: Feeder, around: Surroundings,
+        exchange: ExchangeRecord, differences: Differences, job: Job,
+    ) -> None:  # fmt: skip
+        self.may_restore: Callable[[Slot], bool] = lambda slot: False  # the CopySupervisor's
+        self._job = job
+        self._exact = exact
+        self._roster = roster
+        self._feeder = feeder
+        self._hosts, self._clock = around.hosts, around.clock
+        self._seating, self._seats = around.seating, around.seats
+        self._exchange = exchange
+        self._differences = differences
+        self._fed_steps: dict[Stage, int] = {}  # what each had released at the last feeding for that
+        self._step, self.moved_s = self.step, self._clock.now_s  # when that last changed
+
+    @property
+    def step(self) -> int:
+        """The last step that two lines of every group have given."""
+        return max(min([self._exact.end_step, *(slot.marks.repeated for slot in self._roster.slots)]), 0)
+
+    def _lacks_rows(self, slot: Slot) -> bool:
+        return slot.marks.repeated < self._exact.read_step(slot.marks)
+
+    def is_owed(self, slot: Slot) -> bool:
+        """Whether the run has all its rows, and waits for this group's to be given again."""
+        return self._exact.is_computed and self._lacks_rows(slot)
+
+    def remaining_s(self) -> float:
+        """For how long the run is likely to go on after its last step."""
+        return max(
+            ((slot.marks.real if slot.second else self._exact.end_step) - reached_step(slot))
+            * slot.step_cost_s
+            for slot in self._roster.slots
+        )
+
+    def lacks_host(self, slot: Slot) -> bool:
+        """For a group that `is_owed`."""
+        copy = slot.second
+        if slot.seconding.trouble or failure.stuck(copy):
+            return True
+        if copy is None or copy.host.quiet_s >= UNREACHABLE_S:
+            return not self._candidates(slot)
+        return copy.is_queued and copy.host.answered_s - slot.seconding.queued_s >= _ELSEWHERE_S
+
+    def needs_host(self, slot: Slot) -> bool:
+        """Whether a draining host must keep the working copy, lest it stop before it has run the second.
+
+        Beyond a lowered limit, only that copy's own seats can serve. `_tend_queued` frees them when it may.
+        """
+        group, second = slot.marks.group, slot.second
+        if slot.marks.repeated >= self._exact.end_step:
+            return False
+        if self._exact.is_computed and slot.working and slot.working.host.rations(group):
+            return second is None or second.is_queued
+        return second is None and not self._hosts.would_take(group)
+
+    def stand_in(self, slot: Slot) -> Copy | None:
+        """The second copy, if it could do the working copy's job."""
+        copy = slot.second
+        if not copy or copy.moved or not copy.is_unbroken or copy.host.load.draining:
+            return None
+        return copy if copy.host.reachable and copy.stream.attached and copy.is_connected else None
+
+    # Places
+
+    def tick(self) -> None:
+        for slot in self._roster.slots:
+            if slot.interim:
+                self._tend_interim(slot.interim)
+            if slot.second:
+                self._tend(slot.second)
+            if not slot.second and self._lacks_rows(slot) and self._clock.now_s >= slot.seconding.retry_s:
+                self._place(slot)
+            if self._needs_twin(slot):
+                self._start_twin(slot)
+            self._feed_both(slot)
+        if self._step != (step := self.step):
+            self._step, self.moved_s = step, self._clock.now_s
+
+    def _place(self, slot: Slot) -> None:
+        if self._exact.is_computed:
+            self._reserve(slot, self._draw(slot) or self._candidates(slot))
+            if not slot.second and slot.working and not slot.working.host.runs(slot.marks.group):
+                self._make_room(slot)  # for the probe that puts its model on offer again
+            if not slot.second:
+                self._try_other_platforms(slot)
+        elif slot.working or slot.marks.real >= self._exact.end_step:
+            drawn = self._with_room(slot, self._draw(slot))
+            hosts = drawn or self._with_room(slot, self._hosts.candidates(slot.marks.group))
+            slot.is_alone = not hosts
+            self._reserve(
+                slot, hosts, urgent=slot.marks.agreed > 0 and not self._hosts.ration(slot.marks.group)
+            )
+
+    def _with_room(self, slot: Slot, hosts: list[Host]) -> list[Host]:
+        """Those on which one more copy of the group would be in nobody's way.
+
+        A model that reaches a server or a shared path may hold a licence. Only `seats` say how many it has.
+        """
+        group = slot.marks.group
+        return [
+            host
+            for host in hosts
+            if not (host.lacks_room(group) or host.has_uncounted_licences(group))
+            and (not host.rations(group) or self._has_seats(host, group, one_more=True))
+        ]
+
+    def _has_seats(self, host: Host, group: Group, one_more: bool) -> bool:
+        return self._seating.can_spare(host, group, one_more) and not self._seats.is_awaited(self._job.id)
+
+    def _try_other_platforms(self, slot: Slot) -> None:
+        found = repinning.alternatives(self._job, slot.marks.group, self._hosts)
+        groups = {host: group for host, group in found if group not in slot.seconding.unlike}
+        if groups:
+            self._reserve(slot, list(groups), moved=groups)
+
+    def note_unlike(self, copy: Copy) -> None:
+        """A copy on other platforms has given other rows."""
+        assert copy.moved
+        copy.slot.seconding.unlike.append(copy.moved)
+        self._roster.release(copy)
+
+    def _draw(self, slot: Slot) -> list[Host]:
+        """Only for a first try."""
+        is_first = not (slot.seconding.lost_on or self._differences.open(slot))
+        return draw(self._hosts, slot.marks.group, self._clock.now_s) if is_first else []
+
+    def _candidates(self, slot: Slot) -> list[Host]:
+        """A draining host finishes what it has begun, if no other can."""
+        group = slot.marks.group
+        willing, hosts = self._hosts.candidates(group), self._hosts.by_supplier[group.supplier]
+        if any(not slot.seconding.lost_on[host] for host in willing):
+            return willing
+        return [host for host in hosts if host.reachable and host.runs(group) and not host.load.disk_failed]
+
+    def _shunned(self, slot: Slot, candidates: list[Host]) -> Counter[Host]:
+        """The working copy's host comes last, as one fault could take or mislead both copies.
+
+        Before it come those that share a machine or a disk with it, and then any that has just differed.
+        """
+        shunned, group = slot.seconding.lost_on.copy(), slot.marks.group
+        first = self._roster.last_host(slot)
+        differed = {each.host for each in self._differences.open(slot)}
+        for host in candidates:
+            if host is first:  # after the last step its seat or memory may be all that there is
+                shunned[host] += 2 if self._exact.is_computed and not differed else _TRIES_ELSEWHERE + 2
+            elif first and host.is_beside(first) and not host.contains(group):
+                shunned[host] += 1
+            shunned[host] += host.name in differed and host is not first
+        return shunned
+
+    def _reserve(
+        self, slot: Slot, candidates: list[Host], urgent: bool = False, moved: dict[Host, Group] | None = None
+    ) -> None:
+        state = slot.seconding
+        if slot.history.last_kind == "withdrawn":
+            # One host has lacked a path or a server, and all but the working copy's may.
+            own = [host for host in candidates if host.name == slot.last_host and not state.lost_on[host]]
+            candidates = own or candidates
+        if candidates:
+            shunned, now_s = self._shunned(slot, candidates), self._clock.now_s
+            host = self._hosts.choose(slot.marks.group, candidates, shunned, now_s, orphan=True)
+            group = moved[host] if moved else None
+            copy = self._roster.reserve(slot, host, Role.SECOND, urgent, group.spec if group else None)
+            copy.moved, copy.is_queued, state.queued_s = group, True, state.queued_s or now_s
+            if urgent:
+                self.note_granted(copy)
+
+    def note_granted(self, copy: Copy) -> None:
+        if copy.is_queued:
+            copy.is_queued, copy.is_waiting, copy.slot.seconding.queued_s = False, True, 0.0
+            self._make_room(copy.slot)
+            self._start_in_time(copy)
+
+    def _start_in_time(self, copy: Copy) -> None:
+        slot = copy.slot
+        if self._clock.now_s >= slot.started_s + self._roster.apart_s(copy):
+            copy.is_waiting = False
+            has_snapshots = slot.marks.given.get(copy.line, 0) > 0 and not copy.moved
+            self._start(copy, self._exact.stored_step * has_snapshots)
+
+    def _start(self, copy: Copy, snapshot_step: int) -> None:
+        """It may go on from a snapshot of its line up to about that step."""
+        slot = copy.slot
+        snapshots = self.may_restore(slot)
+        start = Start(copy.name, copy.stream.turn, snapshots, self._exchange.beginnings[slot.marks.index])
+        start.snapshot_step = max(snapshot_step - SNAPSHOT_MARGIN_STEPS, 0) * snapshots
+        copy.may_restore = start.snapshot_step > 0
+        start.held_step = slot.marks.real * (copy.may_restore and not self._exact.is_computed)
+        self._roster.send(copy, start)
+
+    def _tend(self, copy: Copy) -> None:
+        slot, host, exact = copy.slot, copy.host, self._exact
+        if host.quiet_s >= DEAD_S and (copy.moved or any(each.steady for each in self._candidates(slot))):
+            self._roster.release(copy)
+        elif exact.is_computed and not self._lacks_rows(slot) and not self._may_go_on(slot):
+            self._roster.retire(copy)
+        elif not exact.is_computed and self._is_in_the_way(copy):
+            self._roster.release(copy)
+            slot.is_alone, slot.seconding.retry_s = True, self._clock.now_s + _LONGEST_RETRY_S
+        elif copy.is_queued:
+            self._tend_queued(copy)
+        elif copy.is_waiting and not copy.is_connected:
+            self._roster.release(copy)  # its host has forgotten the place
+        elif copy.is_waiting:
+            self._start_in_time(copy)
+        elif exact.is_computed and is_ahead(copy):  # it has taken steps that the run never will
+            self._roster.release(copy)
+        elif not copy.is_connected:
+            if host.connected:
+                self._roster.attach(copy)
+        elif not exact.is_computed:
+            self._move_if_due(copy)
+
+    def _may_go_on(self, slot: Slot) -> bool:
+        """A failure is tried again, and may pass. But no seat is kept for that, but the failed group's."""
+        failure = self._exact.failure()
+        return failure is not None and (failure.group == slot.marks.index or not slot.is_alone)
+
+    def _move_if_due(self, copy: Copy) -> None:
+        """Off a host that drains, lags or is too busy, or that has the working copy too."""
+        slot, here, now_s = copy.slot, copy.host, self._clock.now_s
+        first = slot.working.host if slot.working else None
+        is_due = (here is first and now_s >= slot.seconding.parting_s) or moves.is_due(
+            copy.name, here, copy.outlook
+        )
+        if not is_due or (slot.interim and not here.load.draining):
+            return
+        slot.seconding.parting_s = now_s + 1.0  # a search of all its supplier's hosts is costly
+        others = moves.destinations(here, copy.outlook, self._hosts.candidates(slot.marks.group), now_s)
+        if not here.load.draining:
+            tried = slot.seconding.lost_on
+            others = [host for host in others if host is not first and host.steady and not tried[host]]
+        if (roomy := self._with_room(slot, others)) and not slot.interim and copy.stream.attached:
+            self._roster.make_interim(copy)
+            self._reserve(slot, roomy)
+        elif others and here.load.draining:
+            self._roster.release(copy)
+
+    def _is_in_the_way(self, copy: Copy) -> bool:
+        host, group = copy.host, copy.slot.marks.group
+        return host.runs(group) and host.rations(group) and not self._has_seats(host, group, one_more=False)
+
+    def _tend_queued(self, copy: Copy) -> None:
+        slot, waited_s = copy.slot, self._clock.now_s - copy.placed_s
+        unseated = self._seating.lacks_seats(copy.host.supplier, copy.name)
+        if slot.working and self._seating.is_overdrawn(copy.host.supplier, copy.name):
+            unseated = False  # only the working copy's own host can pass its seats on
+        # After the last step, it waits for the very place that its run gives up.
+        in_line = self._exact.is_computed and (unseated or copy.host.name == slot.last_host)
+        if not copy.is_connected or (copy.host.answered_s - copy.placed_s >= _ELSEWHERE_S and not in_line):
+            self.replace(copy)
+            if self.is_owed(slot) and not copy.is_connected:  # at once, or a queued run would get its seat
+                self._reserve(slot, self._candidates(slot))
+        elif in_line:
+            self._make_room(slot)
+        elif waited_s >= _MAKE_ROOM_S and self._exact.is_computed and (working := slot.working):
+            if working.host.reachable and working.host.runs(slot.marks.group):
+                self._roster.release(copy)
+                self._reserve(slot, [working.host])
+            else:
+                self._make_room(slot)
+
+    def _make_room(self, slot: Slot) -> None:
+        """After the last step the working copy is of no more use, and may hold the only seat or licence."""
+        if slot.working and self._exact.is_computed:
+            self._roster.release(slot.working, hands_over=True)
+
+    def replace(self, copy: Copy) -> None:
+        """The next comes at once, unless they keep being lost."""
+        state = copy.slot.seconding
+        state.lost_at_step = max(state.lost_at_step, copy.stream.done)
+        self._roster.release(copy)
+        state.lost_on[copy.host] += 1
+        state.retry_s = self._clock.now_s + min(state.losses, _LONGEST_RETRY_S)
+        state.losses += 1
+
+    def note_mishap(self, copy: Copy, mishap: Mishap) -> None:
+        """Only other rows count against the model, since it has taken all these steps before."""
+        slot, state = copy.slot, copy.slot.seconding
+        if copy.from_snapshot and state.losses >= _TROUBLE_FROM_LOSSES:
+            slot.renew_line(copy)  # its snapshot may be what is wrong
+        self.replace(copy)
+        self._make_room(slot)
+        if state.losses >= _TROUBLE_FROM_LOSSES and self._exact.is_computed:
+            state.trouble = failure.not_repeated(slot.marks, state.losses, copy.host.name, mishap)
+        elif self.is_owed(slot):  # at once, or a queued run would get its seat
+            self._reserve(slot, self._candidates(slot), urgent=mishap.event is not Event.DECLINED)
+
+    # Interim copies
+
+    def _needs_twin(self, slot: Slot) -> bool:
+        second, working = slot.second, slot.working
+        if slot.interim or slot.is_impure or not (second and second.stream.attached and working):
+            return False
+        image_step = min(self._roster.image_step(slot), slot.marks.agreed)
+        return (
+            (image_step - second.stream.done) * slot.step_cost_s >= _TWIN_FROM_S
+            and self._clock.now_s >= slot.seconding.twin_s
+            and not (self._exact.is_complete or self._differences.open(slot))
+            and self.may_restore(slot)
+            and working.host.takes(slot.marks.group)
+            and bool(self._with_room(slot, [working.host]))
+        )
+
+    def _start_twin(self, slot: Slot) -> None:
+        """On the working copy's host, as no other may have its images."""
+        assert slot.working
+        slot.seconding.twin_s = self._clock.now_s + _TWIN_AGAIN_S
+        self._start(
+            self._roster.reserve(slot, slot.working.host, Role.INTERIM, urgent=True), slot.marks.agreed
+        )
+
+    def _tend_interim(self, copy: Copy) -> None:
+        slot, second = copy.slot, copy.slot.second
+        is_overtaken = copy.stream.attached and reached_step(slot) >= copy.stream.done
+        is_overdue = copy.host.load.draining and self._clock.now_s - copy.placed_s >= _LEAVING_S
+        is_gone = not (copy.is_connected and copy.host.reachable)
+        is_needless = self._exact.is_complete or (is_overtaken and second is not None)
+        if is_gone or is_needless or is_overdue or self._is_in_the_way(copy):
+            self._roster.release(copy)
+
+    # Steps
+
+    def note_repeated(self, copy: Copy) -> None:
+        state = copy.slot.seconding
+        if copy.role is Role.SECOND and copy.stream.done > state.lost_at_step:
+            state.trouble = None
+            if not self._exact.is_computed and copy.stream.done >= self._exact.saved_step:
+                state.losses = 0
+                state.lost_on.clear()
+        self._feed(copy)
+
+    def note_released(self, stage: Stage) -> None:
+        """Call it when the stage may have released rows. Ticks pass on whatever this leaves."""
+        # A master's first rows wait for no others.
+        fed_step = self._fed_steps.get(stage, self._exact.saved_step - _BLOCK_STEPS)
+        if fed_step < stage.released >= min(fed_step + _BLOCK_STEPS + 1, self._exact.end_step):
+            self._fed_steps[stage] = stage.released
+            for marks in stage.groups:
+                self._feed_both(self._roster.slots[marks.index])
+
+    def _feed_both(self, slot: Slot) -> None:
+        for copy in filter(None, (slot.second, slot.interim)):
+            self._feed(copy)
+
+    def _feed(self, copy: Copy) -> None:
+        marks, sent = copy.slot.marks, copy.stream.sent
+        limit = self._exact.repeatable_step(marks)
+        is_urgent = limit >= min(self._exact.end_step, sent + _BLOCK_STEPS)
+        if sent < limit and (is_urgent or self._clock.now_s >= copy.level_s + _REST_S):
+            self._feeder.feed(copy, limit)
+            if copy.stream.sent > sent and copy.stream.sent + _BLOCK_STEPS > limit:
+                copy.level_s = self._clock.now_s
+
+
+def reached_step(slot: Slot) -> int:
+    """How far the group's second computation has come."""
+    return slot.second.stream.done if slot.second else slot.marks.repeated
+
+
+def is_ahead(copy: Copy) -> bool:
+    """Whether a second copy has rows that a new master has yet to get from the working copy."""
+    return copy.stream.sent > copy.slot.marks.checked
