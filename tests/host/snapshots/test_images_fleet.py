@@ -3,12 +3,12 @@
 import json
 
 import pytest
+from convoy.host.snapshots.sample import series_of
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from support.lab import GAIN, U, Y, var
 from support.waiting import find, snapshots, until
 
 from convoy.fmi.runner import continuity
-from convoy.host.snapshots.sample import series_of
 from convoy.vault.series import series_name
 
 SETTINGS = "scouts = true\nrecovery_target_s = 1\ndefaults.seats = 4"

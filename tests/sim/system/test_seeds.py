@@ -176,6 +176,7 @@ def test_a_planted_bug_is_caught_under_the_faults_that_expose_it(plant, aim, mon
 @pytest.mark.parametrize("digests", [True, False])
 def test_only_the_digests_keep_the_rows_of_a_late_input_from_being_saved(digests, monkeypatch):
     monkeypatch.setattr(Checker, "unit_steps", lambda *_: True)  # which would see it first
+    monkeypatch.setattr(Checker, "_check_takers", lambda *_: None)  # which needs that
     plants.an_input_one_step_late(monkeypatch)
     if not digests:
         plants.no_digest_check(monkeypatch)

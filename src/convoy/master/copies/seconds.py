@@ -118,6 +118,8 @@ class Seconds:
 
     def tick(self) -> None:
         for slot in self._roster.slots:
+            if self._is_owed_by_working_line(slot):
+                self._change_lines(slot)
             if slot.interim:
                 self._tend_interim(slot.interim)
             if slot.second:
@@ -129,6 +131,18 @@ class Seconds:
             self._feed_both(slot)
         if self._step != (step := self.step):
             self._step, self.moved_s = step, self._clock.now_s
+
+    def _is_owed_by_working_line(self, slot: Slot) -> bool:
+        """As when the last row came before a rebuilt working copy had caught up."""
+        has_all = slot.marks.given.get(slot.second_line, -1) >= self._exact.read_step(slot.marks)
+        return has_all and self.is_owed(slot)
+
+    def _change_lines(self, slot: Slot) -> None:
+        for copy in filter(None, (slot.second, slot.interim, slot.successor)):
+            self._roster.release(copy)
+        slot.swap_lines()
+        self._place(slot)
+        self._make_room(slot)
 
     def _place(self, slot: Slot) -> None:
         if self._exact.is_computed:
