@@ -134,5 +134,5 @@ def _interface(name: str, model: Model) -> Interface:
     variables = model.inputs, model.outputs, model.parameters
     return Interface(
         supplier, own_name, model.sha256, platform_id(), model.fmi_version, *variables, model.version,
-        timing=model.timing,
+        timing=model.timing, own_solver=model.own_solver, model_exchange=bool(model.exchange),
     )  # fmt: skip

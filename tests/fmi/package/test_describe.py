@@ -136,7 +136,6 @@ def test_sources_that_cannot_be_built_are_refused(tmp_path, monkeypatch):
 @pytest.mark.parametrize(
     ("pairs", "words"),
     [
-        ([("<CoSimulation", "<ModelExchange"), ("</CoSimulation", "</ModelExchange")], "only model exchange"),
         (
             [("<CoSimulation", "<ScheduledExecution"), ("</CoSimulation", "</ScheduledExecution")],
             "only scheduled",

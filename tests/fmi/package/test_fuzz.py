@@ -112,6 +112,7 @@ def test_the_native_loop_checks_a_batch_itself(bench, batch):
         "a",
         model.guid,
         f"{model.folder}/resources/",
+        b"",
         False,
         model.pace(0.01),
         has_own_stack=True,

@@ -293,10 +293,6 @@ def both(*connections: str) -> str:
         ),
         (system(pack(bound(attributes='source="none.ssv"'))), "none.ssv: cannot be read"),
         (system('<Component name="me" source="#top"/>'), "does one contain itself?"),
-        (
-            system(pack().replace("source=", 'implementation="ModelExchange" source=')),
-            "asks for the implementation",
-        ),
     ],
     ids=lambda text: text[-30:],
 )

@@ -8,7 +8,7 @@ import sys
 import time
 from collections import deque
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -317,6 +317,9 @@ def qualify(
     budget_s: Annotated[
         float, typer.Option("--budget", min=0.1, max=1e6, help="Use fewer steps if they take more seconds.")
     ] = 5,
+    solver: Annotated[
+        Literal["own", "convoy"], typer.Option(help="For a model that has model exchange too.")
+    ] = "own",
     shared: model_access.SharedPaths = None,
     forward: model_access.Forward = None,
     absent: model_access.Absent = None,
@@ -330,7 +333,7 @@ def qualify(
     from convoy.host.commands import qualification
 
     access = model_access.from_options(shared, forward, absent, network)
-    evidence = qualification.gather(fmu, steps, step_s, budget_s, access)
+    evidence = qualification.gather(fmu, steps, step_s, budget_s, access, solver)
     if as_json:
         print_json(evidence)
     else:

@@ -28,6 +28,7 @@ class UnitManifest(Struct, omit_defaults=True):
     tolerance: float | None = None
     step_s: float | None = None  # if it is not the scenario's
     needs_stop: bool = False
+    solver: str = "own"  # or Convoy's, with its version
 
 
 class ConnectionManifest(Struct, omit_defaults=True):
@@ -93,6 +94,7 @@ def describe(plan: Plan) -> ScenarioManifest:
             unit.tolerance,
             float(f"{unit.stride * plan.step_s:.15g}") if unit.stride > 1 else None,
             unit.needs_stop,
+            f"convoy {unit.solver}" if unit.solver else "own",
         )
     connections = [
         ConnectionManifest(

@@ -50,7 +50,8 @@ void loop_free(Loop *loop) {
         place_free(unit->place);
         own_memory_free(&unit->memory);
         free(unit->clocks);
-        unit->place = NULL, unit->clocks = NULL;
+        solver_free(unit->solver);
+        unit->place = NULL, unit->clocks = NULL, unit->solver = NULL;
         if (unit->library) continue;
         free(unit->prefix);
         free(unit->name);
@@ -78,15 +79,15 @@ static bool remember_inputs(Loop *loop) {
 
 bool add_unit(Call *call) {
     Loop *loop = call->loop;
-    const char *folder, *library, *prefix, *name, *token, *resources;
+    const char *folder, *library, *prefix, *name, *token, *resources, *exchange;
     int version, uses_events, varies_steps;
     double step, internal_step, start, stop, tolerance;
     int64_t last_step;
-    int64_t ended_cell;
+    int64_t ended_cell, exchange_size;
     int has_own_stack, has_own_heap;
     if (!take(call, "ii", &has_own_stack, &has_own_heap)) return false;
-    if (!take(call, "sssissziddidddnn", &folder, &library, &prefix,
-                          &version, &name, &token, &resources,
+    if (!take(call, "sssisszyiddidddnn", &folder, &library, &prefix,
+                          &version, &name, &token, &resources, &exchange, &exchange_size,
                           &uses_events, &step, &internal_step, &varies_steps,
                           &start, &stop, &tolerance, &last_step, &ended_cell) ||
         !ready(call, ASSEMBLING))
@@ -94,13 +95,14 @@ bool add_unit(Call *call) {
     if (version != 2 && version != 3) return invalid(call, "the FMI version must be 2 or 3");
     if (!(isfinite(step) && step > 0)) return invalid(call, "the step must be a positive time");
     if (ended_cell >= (int64_t)loop->reading_cells) return invalid(call, "a variable lies outside its row");
+    uses_events = exchange_size || (uses_events && version == 3);
     if (uses_events && !remember_inputs(loop)) return system_failed(call);
     Unit **units = realloc(loop->units, (loop->unit_count + 1) * sizeof *units);
     if (!units) return system_failed(call);
     loop->units = units;
     Unit *unit = malloc(sizeof *unit);
     if (!unit) return system_failed(call);
-    *unit = (Unit){.index = (int)loop->unit_count, .version = version, .uses_events = uses_events && version == 3,
+    *unit = (Unit){.index = (int)loop->unit_count, .version = version, .uses_events = uses_events,
                    .prefix = strdup(prefix), .name = strdup(name),
                    .token = strdup(token), .step = step, .internal_step = internal_step, .stride = 1, .row_step = step,
                    .varies_steps = varies_steps, .events.next_time = INFINITY,
@@ -108,6 +110,8 @@ bool add_unit(Call *call) {
                    .ended_cell = ended_cell,
                    .resources = resources ? strdup(resources) : NULL};
     units[loop->unit_count++] = unit;
+    if (exchange_size && !(unit->solver = solver_new(loop, unit, exchange, exchange_size)))
+        return invalid(call, "a model's states are described wrongly");
     if (!place_new(folder, &unit->place)) return system_failed(call);
     if (has_own_stack && !own_memory_new(&unit->memory, unit->index, has_own_heap)) return system_failed(call);
     return unit_instantiate(loop, unit, library);

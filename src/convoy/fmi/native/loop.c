@@ -77,8 +77,10 @@ static bool set_inputs_for_step(Loop *loop, Unit *unit, double time) {
 }
 
 static bool get_outputs(Loop *loop, Unit *unit) {
-    for (Batch *batch = unit->outputs; batch; batch = batch->next)
+    for (Batch *batch = unit->outputs; batch; batch = batch->next) {
         if (!batch_get(loop, unit, batch, loop->reading, loop->phase == STEPPING)) return false;
+        if (unit->solver) solver_round(unit->solver, batch, loop->reading);
+    }
     return true;
 }
 

@@ -102,6 +102,7 @@ typedef struct {
     ptrdiff_t ended_cell;          /* of the reading, if it may ask to end at any time; otherwise -1 */
     bool asleep, ended;            /* either way it is left alone */
     Events events;
+    struct Solver *solver; /* NULL unless Convoy integrates it */
     void *library, *instance, *do_step;
     void *callbacks[5];
     char *prefix, *name, *token, *resources;
@@ -210,9 +211,21 @@ bool unit_start(Loop *, Unit *);
 bool unit_settle_events(Loop *, Unit *, double now, bool step_is_done); /* from event mode to step mode */
 bool unit_tick(Loop *, Unit *, const Clock *); /* in event mode */
 bool unit_step(Loop *, Unit *, double time);
+bool unit_asked_to_end(Loop *, Unit *, bool step_is_done);
+double unit_slack(const Unit *, double time); /* times that are closer than this are the same */
 bool unit_serialize(Loop *, Unit *, char **bytes, size_t *size); /* the caller frees *bytes */
 bool unit_deserialize(Loop *, Unit *, const char *bytes, size_t size);
 void unit_close(Loop *, Unit *);
+
+/* Convoy's solver: see solver.h. */
+struct Solver *solver_new(Loop *, Unit *, const char *description, size_t size); /* NULL if that is malformed */
+bool solver_prepare(struct Solver *); /* once its unit has its parameters */
+bool solver_settle(struct Solver *, bool step_is_done); /* from event mode to continuous-time mode */
+bool solver_step(struct Solver *, double time);
+void solver_round(const struct Solver *, const Batch *outputs, Cell *row);
+size_t solver_save(struct Solver *, char *bytes); /* with no bytes it only measures */
+size_t solver_restore(struct Solver *, const char *bytes, size_t size); /* how many it has taken, or 0 */
+void solver_free(struct Solver *);
 
 /* batch.c */
 Batch *batch_new(Type, size_t reference_count, size_t value_count, size_t value_cells);

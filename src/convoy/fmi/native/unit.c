@@ -21,7 +21,7 @@
 #include "unit_timing.h"
 
 enum { FMI2_PENDING = 5, FMI2_DO_STEP_STATUS = 0, LONGEST_POLL_NS = 1000000 };
-enum { FMI2_CO_SIMULATION = 1, FMI2_LAST_SUCCESSFUL_TIME = 2, FMI2_TERMINATED = 3, MOST_ROUNDS = 100000 };
+enum { FMI2_MODEL_EXCHANGE = 0, FMI2_CO_SIMULATION = 1, FMI2_LAST_SUCCESSFUL_TIME = 2, FMI2_TERMINATED = 3, MOST_ROUNDS = 100000 };
 
 /* Exports disagree on what to pass as the logger's environment, so the thread keeps the message. */
 static __thread struct {
@@ -168,11 +168,12 @@ static bool load(Loop *loop, Unit *unit, const void *path) {
     fill_heaps_gaps();
     unit->library = loader_load(path);
     if (!unit->library) return unit_fail(loop, unit, "load", "%s", MODELS(dlerror)());
-    return (unit->do_step = unit_function(loop, unit, "DoStep"));
+    return unit->solver || (unit->do_step = unit_function(loop, unit, "DoStep"));
 }
 
 static bool instantiate(Loop *loop, Unit *unit, const void *unused) {
-    void *function = unit_function(loop, unit, unit->version == 2 ? "Instantiate" : "InstantiateCoSimulation");
+    const char *name3 = unit->solver ? "InstantiateModelExchange" : "InstantiateCoSimulation";
+    void *function = unit_function(loop, unit, unit->version == 2 ? "Instantiate" : name3);
     if (!function) return false;
     bool logs = getenv("CONVOY_MODEL_LOGGING"); /* `convoy host replay` sets it */
     fill_heaps_gaps();
@@ -181,8 +182,11 @@ static bool instantiate(Loop *loop, Unit *unit, const void *unused) {
         void *callbacks[] = {log2_, MODELS(calloc), MODELS(free), NULL, unit};
         if (unit->memory.heap) callbacks[1] = own_calloc, callbacks[2] = own_free;
         memcpy(unit->callbacks, callbacks, sizeof callbacks);
-        unit->instance = ((Instantiate *)function)(unit->name, FMI2_CO_SIMULATION, unit->token, unit->resources,
-                                                   unit->callbacks, 0, logs);
+        int kind = unit->solver ? FMI2_MODEL_EXCHANGE : FMI2_CO_SIMULATION;
+        unit->instance = ((Instantiate *)function)(unit->name, kind, unit->token, unit->resources, unit->callbacks, 0, logs);
+    } else if (unit->solver) {
+        typedef FMI void *Instantiate(const char *, const char *, const char *, bool visible, bool logging, void *, void *log);
+        unit->instance = ((Instantiate *)function)(unit->name, unit->token, unit->resources, false, logs, unit, log3);
     } else {
         typedef FMI void *Instantiate(const char *, const char *, const char *, bool visible, bool logging, bool events,
                                       bool early_return, const uint32_t *, size_t, void *, void *log, void *update);
@@ -208,13 +212,14 @@ bool unit_instantiate(Loop *loop, Unit *unit, const char *library) {
 bool unit_set_up(Loop *loop, Unit *unit) { return EXPERIMENT("SetupExperiment", int); }
 
 bool unit_initialise(Loop *loop, Unit *unit) {
+    if (unit->solver && !solver_prepare(unit->solver)) return false;
     fill_heaps_gaps();
     if (unit->version == 3) return EXPERIMENT("EnterInitializationMode", bool);
     return unit_call(loop, unit, "EnterInitializationMode");
 }
 
 /* No failure if the scenario allows it, or if nothing of the run is left. */
-static bool asked_to_end(Loop *loop, Unit *unit, bool step_is_done) {
+bool unit_asked_to_end(Loop *loop, Unit *unit, bool step_is_done) {
     if (unit->ended_cell >= 0) loop->reading[unit->ended_cell] = 1;
     else if (!step_is_done || loop->progress->step != unit->last_step)
         return unit_fail(loop, unit, "terminate", "the model asked to end the simulation");
@@ -224,10 +229,10 @@ static bool asked_to_end(Loop *loop, Unit *unit, bool step_is_done) {
 /* Loosely, since some models add up their own time. */
 static bool has_reached(const Unit *unit, double reached, double end) { return reached >= end - 1e-3 * unit->step; }
 
-/* Times that are closer than this are the same. */
-static double slack_at(const Unit *unit, double time) { return 1e-9 * unit->step + 4 * DBL_EPSILON * fabs(time); }
+double unit_slack(const Unit *unit, double time) { return 1e-9 * unit->step + 4 * DBL_EPSILON * fabs(time); }
 
 static bool settle_one_event(Loop *loop, Unit *unit, bool step_is_done) {
+    if (unit->solver) return solver_settle(unit->solver, step_is_done);
     for (int round = 0; round < MOST_ROUNDS; round++) {
         bool again = false, ends = false, has_next = false, unused[2];
         double next_time = INFINITY;
@@ -235,7 +240,7 @@ static bool settle_one_event(Loop *loop, Unit *unit, bool step_is_done) {
                   unused, unused + 1, &has_next, &next_time))
             return false;
         unit->events.next_time = has_next ? next_time : INFINITY;
-        if (ends) return asked_to_end(loop, unit, step_is_done);
+        if (ends) return unit_asked_to_end(loop, unit, step_is_done);
         if (!again) return unit_call(loop, unit, "EnterStepMode");
     }
     return unit_fail(loop, unit, "error", "its events did not settle in %d rounds", MOST_ROUNDS);
@@ -247,7 +252,7 @@ bool unit_settle_events(Loop *loop, Unit *unit, double now, bool step_is_done) {
         double named = unit->events.next_time;
         if (!settle_one_event(loop, unit, step_is_done)) return false;
         double next = unit->events.next_time;
-        if (unit->ended || next == named || !(next <= now + slack_at(unit, now))) return true;
+        if (unit->ended || next == named || !(next <= now + unit_slack(unit, now))) return true;
         if (!unit_call(loop, unit, "EnterEventMode")) return false;
     }
     return unit_fail(loop, unit, "error", "over %d of its time events were due at once", MOST_ROUNDS);
@@ -299,7 +304,7 @@ static bool step2(Loop *loop, Unit *unit, double time) {
         Status (FMI *query)(void *, int, int *) = unit_function(loop, unit, "GetBooleanStatus");
         int ends = 0;
         if (query && query(unit->instance, FMI2_TERMINATED, &ends) == OK && ends)
-            return asked_to_end(loop, unit, loop->step + 1 == unit->last_step && has_reached2(unit, time));
+            return unit_asked_to_end(loop, unit, loop->step + 1 == unit->last_step && has_reached2(unit, time));
     }
     return unit_check(loop, unit, status, "DoStep");
 }
@@ -319,7 +324,7 @@ static double length_to(double from, double to) {
  * Early return is never allowed. A model that returns early all the same is given the rest of its step. */
 static bool step3(Loop *loop, Unit *unit, double time) {
     typedef FMI Status DoStep(void *, double, double, bool, bool *, bool *, bool *, double *);
-    double from = time, length = unit->step, end = time + length, slack = slack_at(unit, end);
+    double from = time, length = unit->step, end = time + length, slack = unit_slack(unit, end);
     for (int round = 0; round < MOST_ROUNDS; round++) {
         double next = unit->events.next_time;
         bool cuts = unit->varies_steps && next > from + slack && next < end - slack;
@@ -329,7 +334,7 @@ static bool step3(Loop *loop, Unit *unit, double time) {
         Status status = ((DoStep *)unit->do_step)(unit->instance, from, length, NO_EARLIER_STATE, &event, &ends,
                                                   &early, &reached);
         if (ends && (status == DISCARD || unit_check(loop, unit, status, "DoStep")))
-            return asked_to_end(loop, unit, status != DISCARD && has_reached(unit, reached, end));
+            return unit_asked_to_end(loop, unit, status != DISCARD && has_reached(unit, reached, end));
         if (!unit_check(loop, unit, status, "DoStep")) return false;
         if (!early && has_drifted(unit, reached, to))
             return unit_fail(loop, unit, "drifted", "it reached the time %g, and was asked for %g", reached, to);
@@ -344,23 +349,30 @@ static bool step3(Loop *loop, Unit *unit, double time) {
 }
 
 bool unit_step(Loop *loop, Unit *unit, double time) {
+    if (unit->solver) return solver_step(unit->solver, time);
     return unit->version == 2 ? step2(loop, unit, time) : step3(loop, unit, time);
 }
 
+/* The solver's state, if any, comes before the model's. */
 bool unit_serialize(Loop *loop, Unit *unit, char **bytes, size_t *size) {
     void *state = NULL;
     if (!CALL("GetFMUState", (void *, void **), &state) ||
         !CALL("SerializedFMUStateSize", (void *, void *, size_t *), state, size))
         return false;
-    if (!(*bytes = calloc(*size ? *size : 1, 1)))
+    size_t models_size = *size, solvers_size = unit->solver ? solver_save(unit->solver, NULL) : 0;
+    *size += solvers_size;
+    if (*size < models_size || !(*bytes = calloc(*size ? *size : 1, 1)))
         return unit_fail(loop, unit, "error", "there is no memory for a state of %zu bytes", *size);
-    return CALL("SerializeFMUState", (void *, void *, char *, size_t), state, *bytes, *size) &&
+    if (unit->solver) solver_save(unit->solver, *bytes);
+    return CALL("SerializeFMUState", (void *, void *, char *, size_t), state, *bytes + solvers_size, models_size) &&
            CALL("FreeFMUState", (void *, void **), &state);
 }
 
 bool unit_deserialize(Loop *loop, Unit *unit, const char *bytes, size_t size) {
     void *state = NULL;
-    return CALL("DeserializeFMUState", (void *, const char *, size_t, void **), bytes, size, &state) &&
+    size_t taken = unit->solver ? solver_restore(unit->solver, bytes, size) : 0;
+    if (unit->solver && !taken) return unit_fail(loop, unit, "error", "the solver's saved state could not be restored");
+    return CALL("DeserializeFMUState", (void *, const char *, size_t, void **), bytes + taken, size - taken, &state) &&
            CALL("SetFMUState", (void *, void *), state) && CALL("FreeFMUState", (void *, void **), &state);
 }
 

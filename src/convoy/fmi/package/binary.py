@@ -4,15 +4,17 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from convoy.fmi.package import elf, library_copies, sources, symbols, windows
 from convoy.fmi.package.description import Description
+from convoy.fmi.package.exports import DO_STEP, SET_TIME, prefixes, with_exports
 from convoy.fmi.package.model import Binary
 from convoy.wire.messages.unoffered import NEEDS_WINE, NO_LIBRARY, Unfit
 
 _MACHINE = os.uname().machine
 _FOLDERS = [f"{_MACHINE}-linux", "linux64"]
 _ELF_MACHINES = {"x86_64": 62, "aarch64": 183}
-_DO_STEP = (b"fmi2DoStep", b"fmi3DoStep")
 
 
 def find(folder: Path, description: Description, wine: bool) -> Binary:
@@ -40,7 +42,7 @@ def _for_linux(folder: Path, description: Description) -> Path:
         # Exporters that keep their solver's code to themselves ship the rest beside a whole library.
         has_other = bool(windows.library(folder, identifier))
         sources.build(folder, configuration, paths[0], must_be_whole=has_other)
-        if has_other and not _do_steps(elf.symbols(paths[0].read_bytes())):
+        if has_other and not _has_steps(paths[0], description):
             paths[0].unlink()
             raise ValueError(f"its sources lack FMI's functions; export it with a binary for {_FOLDERS[0]}")
         return paths[0]
@@ -63,8 +65,13 @@ def _runs_here(path: Path) -> bool:
         return elf.machine(file.read(20)) == _ELF_MACHINES[_MACHINE]
 
 
-def _do_steps(entries: Iterable[elf.Symbol]) -> list[bytes]:
-    return [each.name for each in entries if each.is_defined and each.name.endswith(_DO_STEP)]
+def _exports(entries: Iterable[elf.Symbol]) -> str:
+    return "\n".join(each.name.decode(errors="replace") for each in entries if each.is_defined)
+
+
+def _has_steps(path: Path, description: Description) -> bool:
+    own_solver = description.interface.tag == "CoSimulation"
+    return bool(prefixes(_exports(elf.symbols(path.read_bytes())), DO_STEP if own_solver else SET_TIME))
 
 
 def _inspect(folder: Path, path: Path) -> Binary:
@@ -73,9 +80,8 @@ def _inspect(folder: Path, path: Path) -> Binary:
     except ValueError as error:
         raise ValueError(f"its library {path.name} is damaged; export or copy it again") from error
     symbols.check(folder, path)
-    return Binary(
-        path=str(path.relative_to(folder)),
-        prefix=min(_do_steps(entries), key=len, default=b"")[: -len(_DO_STEP[0])].decode(errors="replace"),
+    return replace(
+        with_exports(str(path.relative_to(folder)), _exports(entries)),
         has_unique_symbols=any(each.is_unique for each in entries),
         allocators=tuple(
             str(each.relative_to(folder)) for each in sorted(path.parent.rglob("*")) if _has_allocator(each)

@@ -20,7 +20,7 @@ Element = etree._Element
 
 _FMI2_TYPES = {"Real": "Float64", "Integer": "Int32"}
 _TAGS = (*TYPES, *_FMI2_TYPES, "Enumeration", "Clock")
-_EXPORT = "export it as an FMI 2.0 or 3.0 co-simulation FMU"
+_EXPORT = "export it as an FMI 2.0 or 3.0 FMU, for co-simulation or model exchange"
 
 
 def parse(path: Path) -> Element:
@@ -92,17 +92,17 @@ class Declared(NamedTuple):
 
 
 class Description:
-    """That of a co-simulation FMU. Aliases follow all other variables."""
+    """Its `interface` is co-simulation, or else model exchange. Aliases follow all other variables."""
 
     def __init__(self, path: Path) -> None:
         self.root = root = parse(path)
         self.fmi_version = root.get("fmiVersion", "").strip()
         if not self.fmi_version.startswith(("2.", "3.")):
             raise ValueError(f"it is an FMI {self.fmi_version or '(no version)'} model; {_EXPORT}")
-        if (interface := root.find("CoSimulation")) is None:
-            kind = "model exchange" if root.find("ScheduledExecution") is None else "scheduled execution"
-            raise ValueError(f"it supports only {kind}; {_EXPORT}, which includes a solver")
-        self.interface = interface
+        if not (interfaces := root.findall("CoSimulation") + root.findall("ModelExchange")):
+            kind = "no interface" if root.find("ScheduledExecution") is None else "only scheduled execution"
+            raise ValueError(f"it supports {kind}; {_EXPORT}")
+        self.interface = interface = interfaces[0]
         self.identifier = interface.get("modelIdentifier", "")
         if not self.identifier or "/" in self.identifier:
             raise ValueError(f"its modelIdentifier {self.identifier!r} is not a file name; export it again")
@@ -119,9 +119,10 @@ class Description:
             for alias in each.element.iterchildren("Alias")
         ]
 
-    def can(self, flag: str) -> bool:
+    def can(self, flag: str, interface: Element | None = None) -> bool:
         """A capability, by its FMI 3.0 name."""
-        return is_true(self.interface.get(flag) or self.interface.get(flag.replace("FMUState", "FMUstate")))
+        flags = self.interface if interface is None else interface
+        return is_true(flags.get(flag) or flags.get(flag.replace("FMUState", "FMUstate")))
 
     def base_unit(self, unit: str) -> BaseUnit | None:
         if unit not in self._units or (base := self._units[unit].find("BaseUnit")) is None:

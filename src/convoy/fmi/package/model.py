@@ -4,7 +4,9 @@ import math
 from typing import Literal, NamedTuple
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
+from convoy.scenario.model import solvers
 from convoy.scenario.model.interface import DATE_DAYS, Timing, Variable
 
 Stamp = tuple[tuple[int, int, int], int] | None  # of a file that is there: inode, size and time; checksum
@@ -17,6 +19,7 @@ class Binary(Struct, frozen=True, omit_defaults=True):
     prefix: str = ""  # of its functions' names, which a library built from sources may have
     has_unique_symbols: bool = False  # of C++, which the loader merges across libraries
     allocators: tuple[str, ...] = ()  # those of its libraries that define malloc
+    has_exchange: bool = False  # it exports the functions of model exchange
 
     @property
     def is_for_windows(self) -> bool:
@@ -50,6 +53,14 @@ class Stock(Struct, frozen=True):
     archive: str = ""  # the FMU, from which a damaged file is unpacked again
     folders: tuple[str, ...] = ()  # each after the one that holds it
     files: tuple[File, ...] = ()  # smallest first
+
+
+class Exchange(Struct, frozen=True):
+    """What differs when Convoy integrates a model itself."""
+
+    states: bytes  # as `solver_new` in native/solver_state.c reads them
+    discrete: tuple[str, ...]  # these two stand in for the Model's
+    can_serialize: bool
 
 
 Network = Literal["own", "host"]
@@ -106,10 +117,22 @@ class Model(Struct, frozen=True, omit_defaults=True):
     version: str = ""
     description: str = ""
     tool: str = ""  # the exporter
+    own_solver: bool = True
+    exchange: Exchange | None = None  # unless its library lacks model exchange
 
     @property
     def major_version(self) -> int:
         return int(self.fmi_version[0])
+
+    def with_solver(self, version: int) -> "Model":
+        """As a unit with that `UnitSpec.solver` has it. Raises ValueError."""
+        if version == solvers.OWN and self.own_solver:
+            return self
+        if version != solvers.VERSION or not (exchange := self.exchange):
+            raise ValueError(f"{self.name} cannot run with the solver that was asked for")
+        return replace(
+            self, own_solver=False, discrete=exchange.discrete, can_serialize=exchange.can_serialize
+        )
 
     def pace(self, step_s: float) -> Pace:
         return Pace(self.own_time(step_s), self.own_time(self.timing.internal_step_s), self.varies_steps)

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
+from convoy.fmi.package.exports import with_exports
 from convoy.fmi.package.model import Binary
 from convoy.wire.messages.unoffered import NEEDS_WINE, Unfit
 
@@ -46,8 +47,7 @@ def prepare(folder: Path, path: Path) -> Binary:
     )
     if built.returncode:
         raise ValueError(f"mingw could not build the program that loads it: {built.stderr[-1000:]}")
-    prefixes = re.findall(r"(?m)\] (\w*)fmi[23]DoStep$", headers)
-    return Binary(str(path.relative_to(folder)), min(prefixes, key=len, default=""))
+    return with_exports(str(path.relative_to(folder)), "\n".join(re.findall(r"(?m)\] (\w+)$", headers)))
 
 
 def _run(*words: str | Path) -> subprocess.CompletedProcess[str]:

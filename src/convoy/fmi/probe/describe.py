@@ -9,9 +9,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.fmi.package import archive, binary, checksums, variables
+from convoy.fmi.package import archive, binary, checksums, exchange, variables
 from convoy.fmi.package.description import Declared, Description
-from convoy.fmi.package.model import Model
+from convoy.fmi.package.model import Binary, Exchange, Model
 from convoy.fmi.probe import clocks
 from convoy.fmi.sandbox import sharing
 from convoy.fmi.sandbox.python_models import is_python_model
@@ -70,7 +70,8 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int, wine: bool)
     tunable = [variable.name for variable in roles["parameter"] if variable.tunable]
     unit_s = _time_unit_s(description)
     default_step_s = max(description.time("DefaultExperiment", "stepSize"), 0.0) * unit_s
-    varies_steps = description.can("canHandleVariableCommunicationStepSize")
+    own_solver = description.interface.tag == "CoSimulation"
+    varies_steps = not own_solver or description.can("canHandleVariableCommunicationStepSize")
     timing = Timing(
         start_s=description.time("DefaultExperiment", "startTime") * unit_s,
         internal_step_s=max(description.time("CoSimulation", "fixedInternalStepSize"), 0.0) * unit_s,
@@ -79,6 +80,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int, wine: bool)
     )
     uses_events = has_clocks and description.can("hasEventMode")
     in_python = is_python_model(folder / "resources")  # the tool that PythonFMU declares is the interpreter
+    library = binary.find(folder, description, wine)
     return Model(
         name=name,
         folder=str(folder),
@@ -86,7 +88,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int, wine: bool)
         fmi_version=description.fmi_version,
         identifier=description.identifier,
         guid=root.get("instantiationToken", root.get("guid", "")),
-        binary=binary.find(folder, description, wine),
+        binary=library,
         inputs=tuple(roles["input"]),
         outputs=tuple(roles["output"]),
         parameters=tuple(roles["parameter"]),
@@ -103,7 +105,26 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int, wine: bool)
         version=root.get("version", ""),
         description=root.get("description", ""),
         tool=root.get("generationTool", ""),
+        own_solver=own_solver,
+        exchange=_exchange(description, library, (*tunable, *changing)),
     )
+
+
+def _exchange(description: Description, library: Binary, discrete: tuple[str, ...]) -> Exchange | None:
+    """A model with a solver of its own runs, whatever is wrong with this. Only one library is loaded."""
+    interface = description.root.find("ModelExchange")
+    if interface is description.interface:
+        if not library.has_exchange:
+            raise ValueError("its library lacks the functions of model exchange; export it again")
+        return exchange.read(description, interface, discrete)
+    if (
+        interface is not None
+        and library.has_exchange
+        and interface.get("modelIdentifier") == description.identifier
+    ):
+        with suppress(ValueError):
+            return exchange.read(description, interface, discrete)
+    return None
 
 
 def _alias_groups(public: list[Declared]) -> dict[str, int]:
@@ -137,7 +158,8 @@ def _input_clocks(description: Description, unit_s: float) -> tuple[Clock, ...]:
         is_periodic = (
             kind in ("constant", "fixed", "tunable") and 0 < interval < math.inf and 0 <= shift < math.inf
         )
-        if not (is_periodic and description.can("hasEventMode")):
+        has_event_mode = description.can("hasEventMode") or description.interface.tag == "ModelExchange"
+        if not (is_periodic and has_event_mode):
             raise ValueError(
                 f'its input clock "{clock.name}" must be ticked by the importer, which Convoy does only in '
                 "event mode, and at an interval that the description states; export it so, or with its "

@@ -36,6 +36,7 @@ from convoy.fmi.sandbox import (
     network,
     trouble,
 )
+from convoy.scenario.model import solvers
 from convoy.scenario.model.interface import CELL_BYTES, SCOUT_DIFFERS, Value, Variable
 from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
 from convoy.scenario.semantics.initialisation import Care
@@ -170,9 +171,9 @@ class _Life:
         self._float_outputs = _float_cells(cell_layout.place(model.outputs, 0)[0])[:MOST_RECORDED_CELLS]
         self._nudged_from: int | None = None
         feeds = tuple(Feed(variable.name, cell) for variable, cell in self._inputs)
-        unit = UnitSpec(
-            model.name, model.name, model.sha256, "", {}, feeds, tuple(v.name for v in model.outputs)
-        )
+        outputs = tuple(v.name for v in model.outputs)
+        solver = solvers.OWN if model.own_solver else solvers.VERSION
+        unit = UnitSpec(model.name, model.name, model.sha256, "", {}, feeds, outputs, solver=solver)
         spec = GroupSpec(task.step_s, (unit,), input_cells, sum(v.cells for v in model.outputs))
         self._resident_before, self._mapped_before = _resident_bytes(), symbols.mapped()
         care = Care(task.stop_step, (0,) * bool(task.stop_step), (0,) * task.late, date=task.date)

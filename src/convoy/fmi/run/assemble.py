@@ -31,7 +31,7 @@ def assemble(
     if [unit.sha256 for unit in spec.units] != [model.sha256 for model in models]:
         raise ValueError("its units do not match the models given")
     pairs = [
-        (u, sized_variables.fitted(m, u.parameters, u.may_end, u.text_cells))
+        (u, sized_variables.fitted(m.with_solver(u.solver), u.parameters, u.may_end, u.text_cells))
         for u, m in zip(spec.units, models, strict=True)
     ]
     kept, output_cells = _place_each(_named(m.outputs, u.outputs, "output") for u, m in pairs)
@@ -206,7 +206,8 @@ def _instantiate(loop: Loop, unit: UnitSpec, model: Model, home: Home, pace: Pac
     loop.add_unit(
         os.fsencode(own.folder), os.fsencode(library),
         model.binary.prefix, model.major_version, unit.instance_name,
-        model.guid, resources, model.uses_events, pace,
+        model.guid, resources, model.exchange.states if unit.solver and model.exchange else b"",
+        model.uses_events, pace,
         has_own_stack=not model.own_process, has_own_heap=not (model.own_process or model.binary.allocators),
     )  # fmt: skip
 

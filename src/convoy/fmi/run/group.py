@@ -28,7 +28,8 @@ class ModelError(ConvoyError):
     """A unit failed. `detail` may quote the model's log, so it is for the model's owner alone.
 
     `kind` is "error", "discard", "terminate", "nan", "drifted", "too_long", "path", "range",
-    "library" or "load". Step 0 is initialisation.
+    "library" or "load", or from Convoy's solver "inaccurate", "undefined", "chatter" or "too_large".
+    Step 0 is initialisation.
     """
 
     def __init__(self, unit: str, step: int, kind: str, detail: str) -> None:

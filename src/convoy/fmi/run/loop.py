@@ -159,15 +159,16 @@ class Loop:
         name: str,
         token: str,
         resources: str | None,
+        exchange: bytes,
         uses_events: bool,
         pace: Pace,
         has_own_stack: bool,
         has_own_heap: bool,
     ) -> None:
+        """`exchange` is empty if it has its own solver, and otherwise `Exchange.states`."""
         own = has_own_stack, has_own_heap  # see native/own_memory.c
-        self.ask(
-            "add_unit", *own, folder, library, prefix, version, name, token, resources, uses_events, *pace
-        )
+        named = folder, library, prefix, version, name, token, resources
+        self.ask("add_unit", *own, *named, exchange, uses_events, *pace)
 
     def set_rhythm(self, unit: int, stride: int, row_step: float, clocks: bytes) -> None:
         """It takes one step in `stride`, each `row_step` long. See native/loop.h for the clocks."""

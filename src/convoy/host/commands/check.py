@@ -227,6 +227,7 @@ def _effect(terms: Terms, model: Model) -> object:
     settable = (*model.inputs, *model.parameters)
     return (
         (terms.customers, terms.seats, terms.instances, terms.scouts),
+        terms.model_exchange or not (model.own_solver and model.exchange),
         [each.name for each in terms.published(model.parameters)],
         [fits(each.name, terms.values) for each in (*model.parameters, *model.outputs)],
         [fits(each.name, terms.outputs) for each in model.outputs],

@@ -13,17 +13,24 @@ from convoy.fmi.package.model import Access
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import Evidence, evidence
 from convoy.fmi.sandbox.confinement import meeting_advice, missed_server_advice
+from convoy.scenario.model.solvers import VERSION, Solver
 from convoy.text import listed
 
 _LONG_RUN_STEPS = 150_000
 _NOISY = 1e-12  # some thousands of last bits
 
 
-def gather(fmu: Path, steps: int, step_s: float | None, budget_s: float, access: Access) -> Evidence:
+def gather(
+    fmu: Path, steps: int, step_s: float | None, budget_s: float, access: Access, solver: Solver = "own"
+) -> Evidence:
     if step_s is not None and not (math.isfinite(step_s) and step_s > 0):
         raise Refused(f"--step must be a number of seconds above 0, not {step_s}")
     with tempfile.TemporaryDirectory(prefix="convoy-qualify-") as folder:
         model = replace(unpack(fmu, Path(folder, "model"), wine=True), access=access)
+        if solver == "convoy":
+            if not model.exchange:
+                raise Refused(f"{fmu}: its library has no model exchange, which Convoy's solver needs")
+            model = model.with_solver(VERSION)
         return evidence(model, steps, step_s, budget_s)
 
 

@@ -45,9 +45,12 @@ def replay(config: HostConfig, reference: str, csv_folder: Path | None) -> bool:
             raise ConvoyError("the broker gave another group than the audit log names")
         models = [own[each] for each in builds]
         interfaces = [
-            Interface(config.supplier, m.name, m.sha256, "", m.fmi_version, m.inputs, m.outputs, m.parameters)
+            Interface(
+                config.supplier, m.name, m.sha256, "", m.fmi_version, m.inputs, m.outputs, m.parameters,
+                own_solver=m.own_solver, model_exchange=bool(m.exchange),
+            )
             for m in models
-        ]
+        ]  # fmt: skip
         policy.check(spec, interfaces, {name: config.rules_of(name) for name, _ in builds})
         if csv_folder:
             csv_folder.mkdir(parents=True, exist_ok=True)

@@ -61,6 +61,8 @@ def offer_of(
         fails_at_once=prepared.fails_at_once,
         own_process=bool(model.own_process),
         date_days=config.policy_of(name).access().date_days,
+        own_solver=model.own_solver,
+        model_exchange=bool(model.exchange),
     )
     interface = narrow(interface, rules.terms)
     published = {each.name for each in interface.outputs}

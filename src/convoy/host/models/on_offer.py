@@ -161,13 +161,14 @@ class OnOffer:
         closed = set()
         for unit in spec.units[: limits.UNITS]:
             if (key := (unit.model, unit.sha256)) in self._offers and not self._is_withheld(key):
-                terms, parameters = self._config.terms_of(unit.model), self._known(*key).model.parameters
+                terms, model = self._config.terms_of(unit.model), self._known(*key).model
                 used = {*unit.parameters, *(feed.variable for feed in unit.feeds)}
-                wanted = [each for each in parameters if each.name in used]
+                wanted = [each for each in model.parameters if each.name in used]
                 if (
                     {customer, EVERYONE}.isdisjoint(terms.customers)
                     or terms.published(wanted) != wanted
                     or not all(map(matcher(terms.outputs), unit.outputs))
+                    or (unit.solver and model.own_solver and not terms.model_exchange)
                 ):
                     closed.add(unit.model)
         return tuple(sorted(closed))

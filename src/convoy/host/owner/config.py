@@ -58,6 +58,7 @@ class Policy(Struct, frozen=True):
     # models and customers that you trust so far. See journal/model-library.md and journal/boundaries.md.
     paths: Names | None = None  # String parameters and inputs whose values may name any file
     binaries: Names | None = None  # Binary parameters and inputs that may be set at all
+    model_exchange: bool | None = None  # false: a model that has a solver of its own runs only with that
     seats: Count | None = None  # instances at once on all the supplier's hosts
     instances: Count | None = None  # of them, for any one customer
     host_seats: Count | None = None  # instances at once on this host

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from convoy.errors import Refused
 from convoy.fmi.package.cell_layout import text_cells
 from convoy.host.owner.config import Rules, least
-from convoy.scenario.model import elements, limits, parameters, sized_variables, validation, widening
+from convoy.scenario.model import elements, limits, parameters, sized_variables, solvers, validation, widening
 from convoy.scenario.model.interface import FLOATS, Interface, Value, Variable
 from convoy.scenario.model.limits import MAP_PAIRS
 from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, UnitSpec
@@ -69,6 +69,7 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
         first_cells[unit.name] = cells
         validation.check_unit_name(unit.name)
         validation.check_solver(unit.start_s, unit.tolerance)
+        solvers.check(unit.solver, interface, unit.tolerance)
         for variable in _find(unit, "output", unit.outputs, interface.outputs):
             outputs.append((cells, variable))
             cells += variable.cells

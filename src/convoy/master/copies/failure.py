@@ -28,6 +28,13 @@ _DEEDS = {
     "differs": "does not repeat itself: when rebuilt, it did not do as it had done before",
     "warns": "does not repeat itself: when rebuilt, it warned in other steps than before, first",
 }
+_UNSOLVED = {  # why Convoy's solver gave up
+    "inaccurate": "It could not meet its tolerance: the model may grow without bound, or jump without an "
+    "event. If the model is just fast, give it a shorter step or a larger tolerance.",
+    "undefined": "The model has no derivatives for the states that lie ahead.",
+    "chatter": "The model's events did not end. If they are just frequent, give it a shorter step.",
+    "too_large": "The model has too many states, or couples too many of them tightly.",
+}
 MODEL_OR_HOST = " Either the model depends on more than its inputs, or a host has computed wrongly."
 VARYING_WARNINGS = " If that is harmless, its owner can add `warnings = false` to the model's policy."
 SAVED_IN_DOUBT = " Its rows from that step on are saved, but may be wrong."
@@ -61,6 +68,9 @@ def _sentence(marks: Marks, mishap: Mishap, deed: str) -> str:
     spec, supplier = marks.group.spec.units[culprit(marks, mishap)], marks.group.supplier
     when = f"at step {mishap.step}" if mishap.step > 0 else "at step 0, while initialising"
     sentence = f'Unit "{spec.name}" ({supplier}/{spec.model}) {deed} {when}.'
+    if reason := _UNSOLVED.get(mishap.kind):
+        end_s = spec.start_s + max(mishap.step, 0) * marks.group.spec.step_s
+        sentence += f" That is at {end_s:.12g} s. {reason}"
     if mishap.nan_outputs is not None:
         names = listed(map(quoted, mishap.nan_outputs))
         sentence += f" It was in {names or f'an output that {supplier} does not publish'}."
@@ -78,7 +88,8 @@ def _lookup(marks: Marks, reference: str) -> str:
 def describe(marks: Marks, mishap: Mishap) -> Failure:
     if mishap.unit < 0 and mishap.kind == "crashed":
         return crash_between_calls(marks, mishap.step)
-    sentence = _sentence(marks, mishap, _DEEDS.get(mishap.kind, "failed"))
+    deed = "could not be integrated" if mishap.kind in _UNSOLVED else _DEEDS.get(mishap.kind, "failed")
+    sentence = _sentence(marks, mishap, deed)
     return Failure(mishap.step, marks.index, sentence, mishap.digest)
 
 

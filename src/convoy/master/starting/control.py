@@ -124,7 +124,11 @@ def as_probed(group: GroupSpec, wanted: Sequence[UnitSpec], host: Host) -> Dialo
         if len(wanted) == 1 and not offered.interface.own_process:
             name, namesakes = plain_name(unit.model), 0
         names = tuple(variable.name for variable in outputs)
-        units.append(UnitSpec(name, unit.model, unit.sha256, unit.platform, {}, (), names, namesakes))
+        pin, solver = (
+            (unit.model, unit.sha256, unit.platform),
+            0 if offered.interface.own_solver else unit.solver,
+        )
+        units.append(UnitSpec(name, *pin, {}, (), names, namesakes, solver=solver))
         cells += sum(variable.cells for variable in outputs)
     stop_s = min(stops_s.values(), default=0.0)
     step_s = stop_s / PROBED_STEPS or group.step_s

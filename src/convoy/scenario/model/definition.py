@@ -12,6 +12,7 @@ from convoy.scenario.model.interface import Value
 from convoy.scenario.model.plan import ConnectorUnit, Stated
 from convoy.scenario.model.plan import Event as Event
 from convoy.scenario.model.rules import Check, Rules
+from convoy.scenario.model.solvers import Solver
 from convoy.text import printable
 
 CONSTANTS = "constants"
@@ -52,6 +53,8 @@ class Unit(Struct, frozen=True, omit_defaults=True):
     any_step: bool = False  # its model takes other steps than the fixed one that it declares
     needs_stop: bool = False  # its model is told the stop time, unasked
     written: dict[str, dict[str, Value]] = {}  # of a repeated plan: see `plan.Stated.parameters`
+    solver: Solver | None = None  # None: the scenario's
+    solver_version: int | None = None  # a repeated plan's `UnitSpec.solver`, which stands in for that
 
 
 class Wire(Struct, frozen=True, omit_defaults=True):
@@ -167,6 +170,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     mentions: dict[str, tuple[str, ...]] = {}  # as a Series has them, by what a sheet's plain column sets
     vehicle_units: dict[str, str] = {}  # of columns and constants that a sweep gives another; "" for none
     date: int | None = None  # a repeated plan's, which a broker keeps unless it is too old for a model
+    solver: Solver = "own"  # for each unit that can have it, and names none
 
     @property
     def earlier(self) -> Stated | None:

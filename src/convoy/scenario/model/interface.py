@@ -126,6 +126,8 @@ class Interface(Struct, frozen=True, omit_defaults=True):
     scouts_problem: str | None = None  # its owner allows scouts, but the probe could have none
     loadable: bool = True  # its host could load its binary
     fails_at_once: bool = False  # in its host's probe, with its default parameters, it completed no step
+    own_solver: bool = True  # it is exported for co-simulation
+    model_exchange: bool = False  # Convoy's solver can integrate it, and may
     needs: Needs = ()  # to read this rightly. An older broker drops the fields that it does not know
     date_days: int = DATE_DAYS  # how old a date its owner lets a new run have
 

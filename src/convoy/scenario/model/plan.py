@@ -78,6 +78,7 @@ class UnitSpec(Struct, frozen=True, omit_defaults=True):
     stride: int = 1  # its own step, in the scenario's
     needs_stop: bool = False  # it is told the stop time from the first attempt
     needs: Needs = ()  # the capabilities that its host must have
+    solver: int = 0  # the version of Convoy's solver that integrates it, or 0 for its own: see `solvers`
 
     @property
     def instance_name(self) -> str:
@@ -264,6 +265,7 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     guesses: tuple[str, ...] = ()  # each UNIT.INPUT that has a value in `parameters`, but is connected
     vehicle_units: dict[str, str] = {}  # as the scenario has them
     builds: tuple[str, ...] = ()  # remarks on those that were not current at its submission
+    integrable: tuple[str, ...] = ()  # the units that use their own solvers, and could have Convoy's
 
 
 class Plan(Struct, frozen=True):

@@ -15,6 +15,7 @@ from convoy.scenario.model import limits, patterns, raw_values, toml_file, tunin
 from convoy.scenario.model.definition import CONSTANTS, Event, Origin, Series, Unit, Wire, at, placed
 from convoy.scenario.model.definition import Scenario as Scenario
 from convoy.scenario.model.rules import Check, Figure, Rules
+from convoy.scenario.model.solvers import Solver
 from convoy.scenario.model.tuning import Tuning
 from convoy.scenario.quantities import connectors
 from convoy.scenario.read import sweep, table_file
@@ -42,6 +43,7 @@ class _UnitEntry(Struct):
     step: float | None = None
     any_step: bool = False
     needs_stop: bool = False
+    solver: Solver | None = None
 
 
 class _VehicleFile(Struct):
@@ -50,6 +52,7 @@ class _VehicleFile(Struct):
     step: float
     stop: float
     units: dict[str, _UnitEntry]
+    solver: Solver = "own"
     connections: tuple[Wire, ...] = ()
     events: tuple[Event, ...] = ()
     tables: dict[str, TableEntry] = {}
@@ -70,6 +73,7 @@ class _SweepFile(Struct):
     sweep: SweepEntry
     step: float | None = None  # these stand in for the base's
     stop: float | None = None
+    solver: Solver = "own"
     keep: tuple[str, ...] | None = None
     resolutions: dict[str, Any] = {}
     tuning: Tuning = {}
@@ -217,7 +221,7 @@ class _Vehicle:
                 entry.model, parameters, entry.version, entry.platform,
                 {key: Origin.of(value) for key, value in parameters.items()},
                 start_s=entry.start, tolerance=entry.tolerance, may_end=entry.may_end,
-                step_s=entry.step, any_step=entry.any_step, needs_stop=entry.needs_stop,
+                step_s=entry.step, any_step=entry.any_step, needs_stop=entry.needs_stop, solver=entry.solver,
             )  # fmt: skip
         with at(str(path)):
             self._units, file.connections = tuning.changed(self._units, file.connections, file.tuning)
@@ -334,6 +338,7 @@ class _Vehicle:
                     if key.kind == "file"
                 },
                 events=file.events,
+                solver=file.solver,
                 vehicle_units=self._changed_units(tables),
             )
             validation.check(scenario)

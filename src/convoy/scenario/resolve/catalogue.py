@@ -40,6 +40,11 @@ class Entry:
             self._fitted[key] = Entry(sized_variables.fitted(self.interface, sizes, may_end))
         return self._fitted[key]
 
+    def with_any_step(self) -> "Entry":
+        """For Convoy's solver. What a model declares about its steps concerns only its own."""
+        timing = replace(self.interface.timing, internal_step_s=0.0, suggested_step_s=0.0)
+        return self if timing == self.interface.timing else Entry(replace(self.interface, timing=timing))
+
     def without_aliases(self) -> "Entry":
         """With each name as a variable of its own, as edition 0 had it."""
         inputs, parameters = (

@@ -36,6 +36,7 @@ class Member(NamedTuple):
     stated: Unit
     text_cells: int
     stride: int
+    solver: int  # as in a UnitSpec
 
 
 class _InputRow:
@@ -109,7 +110,7 @@ class Layout:
     ) -> Group:
         inputs, units = _InputRow(), []
         for member in members:
-            name, interface, parameters, stated, text_cells, stride = member
+            name, interface, parameters, stated, text_cells, stride, solver = member
             pin, feeds = (
                 (interface.name, interface.sha256, interface.platform),
                 self._feeds(member, index, inputs),
@@ -117,6 +118,7 @@ class Layout:
             unit = UnitSpec(
                 name, *pin, parameters, tuple(feeds), self._outputs[name], self._namesakes[name],
                 stated.start_s, stated.tolerance, stated.may_end, text_cells, stride, stated.needs_stop,
+                solver=solver,
             )  # fmt: skip
             units.append(unit)
         sources = inputs.sources

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model import limits, parameters, patterns, sized_variables, validation
+from convoy.scenario.model import limits, parameters, patterns, sized_variables, solvers, validation
 from convoy.scenario.model.definition import Scenario, Unit, at, placed
 from convoy.scenario.model.interface import FLOATS, SCOUTS_LOST, Interface, Variable
 from convoy.scenario.model.plan import EDITION, Connection, Group, Heading, Plan, Stated, Table
@@ -75,6 +75,12 @@ def notes(plan: Plan) -> list[str]:
                 f"the loop of {members} runs without scouts, as they are not switched on for "
                 + ", ".join(blocking)
             )
+        names = {unit.name for group in loop for unit in group.spec.units}
+        if len(loop) > 1 and (integrable := [name for name in plan.stated.integrable if name in names]):
+            said.append(
+                f"scouts foretell an adaptive solver poorly, so the loop of {members} may run much faster "
+                f'with solver = "convoy", which these units can use: {", ".join(integrable)}'
+            )
         suppliers = Counter(group.supplier for group in loop for _ in group.spec.units)
         if loners := [name for group in loop if suppliers[group.supplier] > 1 for name in group.loners]:
             said.append(
@@ -103,6 +109,9 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
             entry = entries[name] = _fitted(
                 name, unit, entry.without_aliases() if scenario.earlier else entry
             )
+            solver = _solver(scenario, unit, entry.interface)
+            if solver and entry.interface.own_solver:
+                entry = entries[name] = entry.with_any_step()
             stride = validation.stride(unit, scenario.step_s)
             timing.check(
                 scenario.step_s, stride, entry.interface, unit.any_step or scenario.stored is not None
@@ -110,11 +119,8 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
             assigned[name] = assign(name, unit, entry, needs_units=scenario.stored is None)
         except Refused as error:
             raise placed(f"units.{name}", error) from None
-        members.append(
-            Member(
-                name, entry.interface, assigned[name].values, unit, catalogue.find(unit).text_cells, stride
-            )
-        )
+        text_cells = catalogue.find(unit).text_cells
+        members.append(Member(name, entry.interface, assigned[name].values, unit, text_cells, stride, solver))
     given = {
         name: [entries[name].variable(name, "parameter", key) for key in each.values]
         for name, each in assigned.items()
@@ -179,6 +185,13 @@ def _with_start_order(plan: Plan, scenario: Scenario, own: tuple[str, ...]) -> P
     return plan if order == tuple(plan.turns()) else replace(plan, start_order=order)
 
 
+def _solver(scenario: Scenario, unit: Unit, model: Interface) -> int:
+    pinned = unit.solver_version
+    version = solvers.chosen(model, unit.solver, scenario.solver) if pinned is None else pinned
+    solvers.check(version, model, unit.tolerance)
+    return version
+
+
 def _fitted(name: str, unit: Unit, entry: Entry) -> Entry:
     """Sizes come first, as they decide what the other values must look like."""
     sizes = assign(name, unit, entry, entry.size_names).values if entry.size_names else {}
@@ -221,6 +234,7 @@ def _stated(
         events=scenario.events,
         vehicle_units={key: own for key, own in scenario.vehicle_units.items() if key in column_units},
         any_step=tuple(name for name, unit in scenario.units.items() if unit.any_step),
+        integrable=tuple(m.name for m in members if m.interface.model_exchange and not m.solver),
     )
     if earlier := scenario.earlier:
         remark = "it is read as the earlier release read it; submit its file again to have today's checks"

@@ -31,6 +31,8 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
             any_step=unit.name in stated.any_step,
             needs_stop=unit.needs_stop,
             written={} if current_models else stated.parameters.get(unit.name, {}),
+            solver="convoy" if unit.solver else None,
+            solver_version=None if current_models else unit.solver,
         )
         for supplier, unit in plan.unit_specs()
     }

@@ -73,6 +73,7 @@ def import_ssp(
     times = _times(description, step_s, stop_s, draft)
     for component, match in matches.items():
         draft.units[match.unit] |= _own_step(component, times)
+        draft.units[match.unit] |= {"solver": match.solver} if match.solver else {}
     notes = [f"{problem}: {listed(names)}" for problem, names in draft.problems.items() if names]
     comments = [
         f"Imported from {path.name}.",

@@ -12,6 +12,7 @@ from convoy.errors import Refused
 from convoy.scenario.model import elements
 from convoy.scenario.model.definition import CONSTANTS
 from convoy.scenario.model.interface import Interface, Variable
+from convoy.scenario.model.solvers import Solver
 from convoy.scenario.ssp.documents import Documents
 from convoy.scenario.ssp.structure import Element
 from convoy.text import listed, quoted, suggestion
@@ -35,6 +36,7 @@ class Match(NamedTuple):
     unit: str
     model: str
     variables: dict[str, tuple[str, Variable]] | None  # kind and variable, by name; None if not on offer
+    solver: Solver | None  # if its component asks for an implementation
 
     def find(self, name: str) -> Found:
         """As a submission will: a variable of that name, or else a part of an array."""
@@ -83,8 +85,9 @@ def match(
             or ([f"{supplier}/{fmus[0]}"] if supplier else [])
         )
         if len(choices) == 1:
+            found = current.get(choices[0])
             matches[component] = Match(
-                _unit_name(component, taken), choices[0], _variables(current.get(choices[0]))
+                _unit_name(component, taken), choices[0], _variables(found), _solver(component, found)
             )
         else:
             unmatched.append(
@@ -96,6 +99,21 @@ def match(
         )
     _refuse_namesakes(matches, mapping, documents)
     return matches
+
+
+def _solver(component: Element, model: Interface | None) -> Solver | None:
+    if (wanted := component.node.get("implementation", "any")) == "any":
+        return None
+    if wanted == "CoSimulation" and (not model or model.own_solver):
+        return "own"
+    if wanted == "ModelExchange" and (not model or model.model_exchange):
+        return "convoy"
+    is_known = model and wanted in ("CoSimulation", "ModelExchange")
+    problem = f"{model.model} is not offered with" if model and is_known else "Convoy cannot run"
+    raise Refused(
+        f"{component.node}: {quoted(component.name)} asks for the implementation {quoted(wanted)}, which "
+        f'{problem}; state implementation="any" if another will do'
+    )
 
 
 def _refuse_namesakes(

@@ -159,11 +159,6 @@ class Structure:
             element = self._element(self._referenced(node), name, dictionaries, depth + 1)
             self._outer_units(element, node)
         else:
-            if (kind := node.get("implementation", "any")) not in ("any", "CoSimulation"):
-                raise Refused(
-                    f"{node}: {quoted(name)} asks for the implementation {quoted(kind)}, which Convoy "
-                    'cannot run; state implementation="CoSimulation", if its FMU has that'
-                )
             element = Element(name, node, is_component=True)
             self._connectors(element, node)
             self.components.append(element)

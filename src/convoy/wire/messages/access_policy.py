@@ -32,6 +32,7 @@ class Terms(Struct, frozen=True, omit_defaults=True):
     instances: Number | None = None
     scouts: bool = False
     values: Names = ()  # the parameters whose start values customers see
+    model_exchange: bool = True  # of a model that has a solver of its own too
 
     def published(self, parameters: Sequence[Variable]) -> list[Variable]:
         """By default only the top level: exporters list every inner component's parameters.
@@ -63,6 +64,7 @@ class Terms(Struct, frozen=True, omit_defaults=True):
             and all("*" in theirs or set(own) <= set(theirs) for own, theirs in lists)
             and all(most is None or (own is not None and own <= most) for own, most in counts)
             and self.scouts <= other.scouts
+            and self.model_exchange <= other.model_exchange
         )
 
 
@@ -186,6 +188,8 @@ def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
         outputs=left(map(veil, interface.outputs)),
         scouts=interface.scouts and all(each.scouts for each in terms),
         scouts_problem=interface.scouts_problem if all(each.scouts for each in terms) else None,
+        model_exchange=interface.model_exchange
+        and (not interface.own_solver or all(each.model_exchange for each in terms)),
     )
 
 

@@ -1,0 +1,178 @@
+/* How a model's slopes depend on its states.
+ *
+ * Where the Jacobian has entries is found by a scan, which nudges one state at a time. Descriptions often leave that
+ * out, and give it only for whole arrays. From then on, all the columns of one colour are nudged together.
+ *
+ * The solver's error test notices a Jacobian that is too weak. One that is too stiff would hold a state still, unnoticed.
+ * So it is checked by a probe: one evaluation, with every state nudged by another amount.
+ */
+#include <stdlib.h>
+
+#include "solver.h"
+
+enum { FEW_ENTRIES = 32 };
+static const double NUDGE = 0x1p-20; /* of a state's size. The usual 2^-26 would give more rounding noise */
+
+/* An entry's effect is the share of its row's size that it brings about in one step, from the whole of its column's size. */
+static const double NOISE = 0x1p-28, WEAK = 0x1p-9;
+
+/* The largest power of two that is not above it. */
+static double power_of_two(double x) {
+    uint64_t bits;
+    memcpy(&bits, &x, sizeof bits);
+    bits &= 0x7ffull << 52;
+    memcpy(&x, &bits, sizeof x);
+    return x;
+}
+
+/* How the slopes at a point change with these nudges. If the model takes them in neither direction, that counts as
+ * not at all. */
+static void difference(Solver *s, double time, const double *states, const double *slopes, const double *nudges, double *change) {
+    double *nudged = s->scratch[2];
+    for (int sign = 1; sign >= -1; sign -= 2) {
+        EACH_STATE(i) nudged[i] = states[i] + sign * nudges[i];
+        if (!model_place(s, time, nudged) || !model_slopes(s, change)) continue;
+        EACH_STATE(i) change[i] = sign * (change[i] - slopes[i]);
+        return;
+    }
+    EACH_STATE(i) change[i] = 0;
+}
+
+static void derive(Solver *s, const double *nudges, double *change) {
+    if (s->at.uses_directions && !has_failed(s) && model_direction(s, nudges, change)) return;
+    s->at.uses_directions = false;
+    difference(s, s->at.time, s->states, s->slopes, nudges, change);
+}
+
+/* Between 1 and 2 of its nudge, scattered so that neighbours' effects do not cancel. */
+static double probe_nudge(const Solver *s, uint32_t i) {
+    uint32_t mixed = (i + 1) * 0x9e3779b9u;
+    return s->nudges[i] * (1 + ((mixed ^ mixed >> 15) * 0x85ebca6bu >> 20) / 4096.0);
+}
+
+static const double *probe(Solver *s, double time, const double *states, const double *slopes) {
+    EACH_STATE(i) s->scratch[0][i] = probe_nudge(s, i);
+    difference(s, time, states, slopes, s->scratch[0], s->scratch[1]);
+    return s->scratch[1];
+}
+
+/* Directional derivatives are those of the point at which the model was last evaluated. */
+static void return_to_states(Solver *s) {
+    if (s->at.uses_directions && model_place(s, s->at.time, s->states)) model_slopes(s, s->scratch[1]);
+}
+
+/* Adds entries, and never drops one. A row that has many takes no more weak ones, or one sum over all the states would
+ * give each column a colour of its own. */
+static bool scan(Solver *s) {
+    int n = s->state_count, count = 0, *row_counts = calloc(2 * n, sizeof(int)), *last_columns = row_counts + n;
+    Columns old = s->jacobian.matrix, found = {0};
+    double *nudges = s->scratch[0], *change = s->scratch[1];
+    long room = 0;
+    bool ok = row_counts;
+    for (int e = 0; ok && e < s->at.entry_count; e++) row_counts[old.rows[e]]++;
+    return_to_states(s);
+    EACH_STATE(i) nudges[i] = 0;
+    EACH_STATE(j) {
+        if (ok && count + n > room) ok = columns_reserve(&found, n, room = count + count / 4 + 2 * n);
+        if (!ok) break;
+        nudges[j] = s->nudges[j], derive(s, nudges, change), nudges[j] = 0;
+        if (old.starts) ENTRIES(e, old, j) last_columns[old.rows[e]] = j + 1;
+        EACH_STATE(i) {
+            bool is_known = last_columns[i] == j + 1;
+            bool matters = s->unit->step * fabs(change[i]) > (row_counts[i] < FEW_ENTRIES ? NOISE : WEAK) * s->nudges[i];
+            if (is_known || matters || i == j) found.rows[count++] = i, row_counts[i] += !is_known;
+        }
+        found.starts[j + 1] = count;
+    }
+    free(row_counts);
+    columns_free(&old);
+    s->jacobian.matrix = found;
+    if (count == s->at.entry_count) s->at.next_scan_at = s->at.evaluations + 4 * n; /* the model has a kink, or noise */
+    else ok = ok && sparse_analyse(&s->jacobian);
+    s->at.entry_count = count;
+    return ok || solver_is_too_large(s);
+}
+
+static void fill(Solver *s) {
+    Sparse *jacobian = &s->jacobian;
+    Columns matrix = jacobian->matrix;
+    double *nudges = s->scratch[0], *change = s->scratch[1];
+    return_to_states(s);
+    for (int colour = 0; colour < jacobian->colour_count; colour++) {
+        EACH_STATE(j) nudges[j] = jacobian->colours[j] == colour ? s->nudges[j] : 0;
+        derive(s, nudges, change);
+        EACH_STATE(j) if (jacobian->colours[j] == colour) {
+            ENTRIES(e, matrix, j) matrix.values[e] = change[matrix.rows[e]] / nudges[j];
+            s->diagonal[j] = change[j] / nudges[j];
+        }
+    }
+}
+
+/* Whether the Jacobian foretells what the probe has found. Also notes its strength. */
+static bool explains_response(Solver *s, double h) {
+    Columns matrix = s->jacobian.matrix;
+    double *sums = s->scratch[0], *sizes = s->scratch[1];
+    EACH_STATE(i) sums[i] = sizes[i] = 0;
+    EACH_STATE(j) ENTRIES(e, matrix, j) {
+        double effect = matrix.values[e] * probe_nudge(s, j);
+        sums[matrix.rows[e]] += effect, sizes[matrix.rows[e]] += fabs(effect);
+    }
+    bool explains = true;
+    s->at.strength = 0;
+    EACH_STATE(i) {
+        explains &= h * fabs(sums[i] - s->response[i]) <= s->nudges[i] / 16 + h * sizes[i] / 4096;
+        s->at.strength = larger(s->at.strength, sizes[i] / s->nudges[i]);
+    }
+    return explains;
+}
+
+bool jacobian_refresh(Solver *s, double h) {
+    EACH_STATE(i) s->nudges[i] = NUDGE * power_of_two(size_of(s, i));
+    memcpy(s->response, probe(s, s->at.time, s->states, s->slopes), s->state_count * sizeof(double));
+    if (!s->at.entry_count && !scan(s)) return false;
+    fill(s);
+    /* Either it lacks an entry that was zero so far, or the model's directional derivatives are wrong. */
+    while (!explains_response(s, h) && s->at.evaluations >= s->at.next_scan_at) {
+        int64_t known = s->at.entry_count;
+        if (!scan(s)) return false;
+        if (known == s->at.entry_count && s->at.uses_directions) s->at.uses_directions = s->at.next_scan_at = 0;
+        fill(s);
+        if (has_failed(s)) return false;
+    }
+    s->at.refreshed_at = s->at.evaluations, s->at.depends_on_time = true, s->factored_for = NAN;
+    return !has_failed(s);
+}
+
+static bool is_stiff(const Solver *s, double h) { return h * s->at.strength > 0.5; }
+
+bool jacobian_is_stale(Solver *s, double h) {
+    if (!is_stiff(s, h)) return s->state_count && !s->at.entry_count;
+    const double *response = probe(s, s->at.time, s->states, s->slopes);
+    EACH_STATE(i) if (h * fabs(response[i] - s->response[i]) > s->nudges[i] / 4) return true;
+    return false;
+}
+
+/* The slopes' own change with time. Once that is zero, it is taken to stay so until the next refresh. */
+void jacobian_in_time(Solver *s, double h) {
+    double later = s->at.time + h / 1024, *slopes = s->time_slopes;
+    bool is_known = s->at.depends_on_time && later > s->at.time && model_place(s, later, s->states) && model_slopes(s, slopes);
+    s->at.depends_on_time &= !is_known;
+    EACH_STATE(i) {
+        slopes[i] = is_known ? (slopes[i] - s->slopes[i]) / (later - s->at.time) : 0;
+        s->at.depends_on_time |= slopes[i] != 0;
+    }
+}
+
+/* A state can lose its stiffness within a substep, as when friction lets go. Its whole defect then counts as an error.
+ * Gives the largest, in tolerances, or -1 if no probe was needed. */
+double jacobian_doubt(Solver *s, double h, double end_time, const double *defects) {
+    const double *response = NULL;
+    double worst = -1;
+    if (is_stiff(s, h)) EACH_STATE(i) {
+        double error = fabs(defects[i]) / (s->tolerance * size_of(s, i));
+        if (error <= 1) continue;
+        if (!response) response = probe(s, end_time, s->next_states, s->next_slopes), worst = 0;
+        if (2 * h * fabs(response[i] - s->response[i]) > s->nudges[i] * (1 + h * fabs(s->diagonal[i]))) worst = larger(worst, error);
+    }
+    return worst;
+}

@@ -1,0 +1,80 @@
+/* Convoy's own solver, for a model-exchange FMU. docs/solver.md says what users can rely on.
+ *
+ * exchange.c makes the FMI calls, solver.c takes the substeps, jacobian.c follows how the model's slopes depend on its
+ * states, and solver_state.c holds and saves all that.
+ *
+ * Rows must have the same bits on every machine. So these files use + - * / alone, and no function of libm.
+ * A change to any row's bits needs a new VERSION in scenario/model/solvers.py.
+ */
+#ifndef CONVOY_SOLVER_H
+#define CONVOY_SOLVER_H
+
+#include <math.h>
+#include <string.h>
+
+#include "loop.h"
+#include "sparse.h"
+
+enum { STAGES = 4, MOST_STATES = 20000, MOST_INDICATORS = 1 << 20 };
+
+/* What one step leaves for the next, beside the first few vectors and the Jacobian. */
+typedef struct {
+    double time;     /* of the states. It never goes back */
+    double strength; /* a bound on how fast the Jacobian lets any state move, for its size */
+    int64_t level;   /* a substep is the unit's step, halved so many times */
+    int64_t evaluations, refreshed_at, next_scan_at; /* counts of the model's evaluations */
+    int64_t entry_count;                             /* of the Jacobian. 0 until it has been worked out */
+    int64_t uses_directions, depends_on_time;
+} Progression;
+
+typedef struct Solver {
+    Loop *loop;
+    Unit *unit;
+    int state_count, indicator_count, reference_count;
+    uint32_t *references; /* of the states and then of their slopes, if the model gives directional derivatives */
+    void *set_time, *set_states, *get_states, *get_slopes, *get_nominals, *get_indicators, *get_reals, *get_direction;
+    void *complete, *enter_event, *update, *leave_event;
+    double tolerance;
+    int digits; /* that an output keeps */
+    Progression at;
+
+    /* The vectors lie in one block, in this order. Saved states hold those before `next_indicators`. */
+    double *indicators, *states, *nominals;
+    double *least_sizes; /* a smaller state's error is measured against this */
+    double *nudges;      /* by which the Jacobian moved each state */
+    double *diagonal;    /* of the Jacobian */
+    double *response;    /* of the slopes to the probe, where the Jacobian was worked out */
+    double *next_indicators, *slopes, *next_states, *next_slopes, *time_slopes, *defects, *stages[STAGES], *scratch[3];
+
+    Sparse jacobian;
+    double factored_for; /* the length of substep, or NaN */
+    bool was_refused;    /* by the model, in the last try at a substep */
+} Solver;
+
+#define EACH_STATE(i) for (int i = 0; i < s->state_count; i++)
+
+static inline double larger(double a, double b) { return a > b ? a : b; }
+static inline double smaller(double a, double b) { return a < b ? a : b; }
+static inline double size_of(const Solver *s, int i) { return larger(fabs(s->states[i]), s->least_sizes[i]); }
+static inline bool has_failed(const Solver *s) { return s->loop->failure.kind; }
+
+/* exchange.c. These give false if the model refuses the point, or a slope is not finite. That alone is no failure. */
+bool model_place(Solver *, double time, const double *states);
+bool model_slopes(Solver *, double *slopes);
+bool model_indicators(Solver *, double *indicators);
+bool model_direction(Solver *, const double *seed, double *change);
+/* These give false only on a failure. */
+bool model_complete(Solver *, bool step_is_done, bool *wants_event);
+bool model_event(Solver *, bool step_is_done);
+
+/* jacobian.c. All but the last are about the present states and slopes. */
+bool jacobian_refresh(Solver *, double h); /* false on a failure */
+bool jacobian_is_stale(Solver *, double h);
+void jacobian_in_time(Solver *, double h);
+double jacobian_doubt(Solver *, double h, double end_time, const double *defects);
+
+/* solver_state.c */
+bool solver_make_room(Solver *);
+bool solver_is_too_large(Solver *); /* fails the unit */
+
+#endif
