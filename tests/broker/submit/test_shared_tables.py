@@ -127,8 +127,9 @@ def test_a_run_whose_table_is_in_no_backup_fails_once_the_loss_is_accepted(cut_o
         cluster[name].boot()
     cluster.run(15)
     assert not any(cluster[name].logs.ended(run) for name in cluster.live())
-    cluster.demand(admin.GiveUp(keepers, True), "b1", OPERATOR)
-    for name in keepers:
+    halted = [name for name in keepers if cluster[name].logs.losses]  # those that shared a run as well
+    cluster.demand(admin.GiveUp(halted, True), "b1", OPERATOR)
+    for name in halted:
         cluster[name].kill()
     cluster.run(10)
     [status] = cluster.finish([run], 60)

@@ -204,7 +204,7 @@ def cannot_read(cluster, run):
     return isinstance(reply, rq.Failure) and not reply.refused
 
 
-def test_runs_that_had_moved_to_an_emptied_broker_stall_until_it_is_given_up():
+def test_runs_that_had_moved_to_an_emptied_broker_stall_until_they_are_given_up():
     cluster = Cluster(brokers=2, replicas=1, witness=False)
     runs = finished(cluster, 8)
     replace(cluster, "b2", "b3")
@@ -214,11 +214,17 @@ def test_runs_that_had_moved_to_an_emptied_broker_stall_until_it_is_given_up():
     cluster["b3"].boot()
     cluster.run(20)
     assert not cluster["b1"].logs.losses and all(cannot_read(cluster, run) for run in lost)
-    remove(cluster, "b3")
-    cluster.demand(admin.GiveUp(["b3"], True), "b1", OPERATOR)
-    kill(cluster, "b3")
+    cluster.demand(admin.GiveUp([], True), "b1", OPERATOR)
     cluster.until(lambda: states(cluster, lost) == {"failed"})
     assert lost and states(cluster, set(runs) - lost) == {"finished"}
+    cut_hosts(cluster, False)
+    cluster.run(5)
+    later = set(finished(cluster, 8)) & cluster["b3"].runs()
+    for name in "b3", "b1":
+        cluster[name].kill(empty_disk=name == "b3")
+        cluster[name].boot()
+    cluster.run(30)
+    assert later and not later & directory(cluster, "b1").cut_short, "that excuses no later loss"
 
 
 # Lost disks after a founder was replaced

@@ -481,7 +481,7 @@ class Operations:
             directories = [self.directory(name) for name in self.names]
             gone = set().union(*(each.leaving | each.removed for each in directories))
             staying = [each for name, each in zip(self.names, directories, strict=True) if name not in gone]
-            is_settled = not any(each.lost & each.leaving for each in staying)
+            is_settled = not any(each.is_giving_up or each.lost & each.leaving for each in staying)
             return is_settled and states and set(states.values()) <= {"finished", "failed"} and states
 
         if runs:

@@ -16,8 +16,8 @@ LIVES = {f"broker-{number}": 1 << 60 for number in range(96)}
 def test_every_envelope_is_restored_and_only_a_change_is_long(values):
     sender, receiver, last = Abridging(Envelope, BriefEnvelope), Abridging(Envelope, BriefEnvelope), None
     for serial, (hears, life, commits) in enumerate(values):
-        lives, origin = LIVES | {"broker-1": life}, Origin(entries=commits)
-        envelope = Envelope(7, serial, hears, lives, (), [], commits=commits, origin=origin)
+        lives, origin = LIVES | {"broker-1": life}, Origin(founding=5)
+        envelope = Envelope(7, serial, hears, lives, [], commits=commits, origin=origin)
         data = msgpack.encode(sender.abridged(envelope))
         assert (len(data) < 28) == ((hears, life) == last)
         if isinstance(message := msgpack.decode(data, type=Envelope | BriefEnvelope), Envelope):

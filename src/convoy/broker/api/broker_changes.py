@@ -68,8 +68,8 @@ async def give_up(cluster: Cluster, request: admin.GiveUp) -> Proposal:
             require_broker(cluster, each)
     names = sorted({name for each in request.brokers for name in meanings[each]})
     lost = {*names, *directory.lost}
-    if up := [name for name in names if name in cluster.peers.ready() and name not in directory.leaving]:
-        raise Refused(f"{up[0]} is up; `convoy broker remove` loses nothing")
+    if up := [name for name in names if name in cluster.peers.ready()]:
+        raise Refused(f"{up[0]} is up; name only brokers that are down or have halted, if any")
     if 2 * len(lost.intersection(members := cluster.logs.members(DIRECTORY))) >= len(members):
         raise Refused(f"the directory cannot do without {listed(names)}; {halt.RECOVER}")
     if not directory.staying().keys() - lost:
@@ -80,7 +80,8 @@ async def give_up(cluster: Cluster, request: admin.GiveUp) -> Proposal:
     statement = lost_logs.statement(directory, await lost_logs.find(cluster, lost))
     if not request.accept_loss:
         return Proposal(None, f"{statement}\nNothing was changed. To go ahead, repeat with --accept-loss.")
-    text = f"{statement}\nDone. The cluster refuses {listed(names)} for good; add new brokers instead."
+    text = f"{statement}\nDone."
+    text += f" The cluster refuses {listed(names)} for good; add new brokers instead." if names else ""
     return Proposal(entries.BrokersLost(tuple(names)), text)
 
 

@@ -47,6 +47,7 @@ class BatchRecords:
         self.leaving: set[str] = set()
         self.removed: set[str] = set()
         self.lost: set[str] = set()  # brokers that an operator has given up. They are leaving, or removed
+        self.is_giving_up = False  # the logs that those took with them are still being sought
         self.lost_version = 0  # of the entry that last added to them
         self.keepers: dict[str, str] = {}  # these two are as in `LogsLost`
         self.cut_short: set[str] = set()
@@ -308,6 +309,7 @@ class BatchRecords:
         for log, keeper in entry.keepers.items():
             self.keepers.setdefault(log, keeper)
         self.cut_short.update(entry.cut_short)
+        self.is_giving_up &= bool(entry.keepers)
 
     def _change_brokers(
         self, entry: BrokerAdded | BrokerLeaving | BrokerRemoved | BrokersLost | SitesSet
@@ -316,7 +318,7 @@ class BatchRecords:
             if self.staying().keys() - entry.names:
                 self.lost |= self.brokers.keys() & entry.names
                 self.leaving |= self.brokers.keys() & entry.names
-                self.lost_version = self.brokers_version
+                self.is_giving_up, self.lost_version = True, self.brokers_version
                 self.keepers = {}  # logs that were rebuilt before may have moved on, and be lost anew
         elif isinstance(entry, BrokerAdded):
             if entry.name not in self.removed | self.leaving:

@@ -72,7 +72,10 @@ class BrokersLost(Entry, frozen=True):
 
 
 class LogsLost(Entry, frozen=True):
-    """These logs have no majority any more. Each begins anew on one broker, from that one's copy."""
+    """These logs have no majority any more. Each begins anew on one broker, from that one's copy.
+
+    An entry that names none ends the search for such logs.
+    """
 
     keepers: dict[str, str]  # by log: that broker
     cut_short: list[str]  # the runs whose end that copy lacks. They can only be ended

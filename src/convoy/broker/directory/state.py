@@ -154,7 +154,7 @@ class Directory(BatchRecords):
             case BrokerAdded() | BrokerLeaving() | BrokerRemoved() | BrokersLost() | SitesSet():
                 self.brokers_version = self.version
                 self._change_brokers(entry)
-            case LogsLost() if entry.brokers_version == self.brokers_version:
+            case LogsLost() if self.is_giving_up and entry.brokers_version == self.brokers_version:
                 self._lose_logs(entry)
             case GenerationBegun():
                 self.suppliers.begin_generation(entry)

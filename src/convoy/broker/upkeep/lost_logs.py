@@ -19,6 +19,7 @@ from convoy.broker.directory.state import Directory
 from convoy.broker.runs import replica_survey, successors
 from convoy.broker.runs.replica_survey import Copies
 from convoy.log.logs import Copy
+from convoy.log.model import family
 from convoy.text import listed
 from convoy.wire.messages.peers import Rebuild
 
@@ -27,19 +28,23 @@ _ANSWER_S = 5.0
 
 
 async def find(cluster: Cluster, lost: Set[str]) -> dict[str, Copies]:
-    """The logs that cannot elect a master without these brokers. All others must answer."""
+    """The logs that no other broker holds, or that have no majority without these. The others must answer."""
     directory = cluster.directory
-    survey = replica_survey.take(
-        cluster, list(directory.batches), directory.brokers.keys() - lost, directory.version
-    )
-    return {log: copies async for log, copies in survey if _is_lost(directory, log, copies, lost)}
+    found: dict[str, Copies] | None = None
+    suspects, brokers = list(directory.batches), directory.brokers.keys() - lost
+    for _ in range(2):  # one count can miss a log that moves between two answers
+        survey = replica_survey.take(cluster, suspects, brokers, directory.version)
+        now = {log: copies async for log, copies in survey if _is_lost(directory, log, copies, lost)}
+        found = now if found is None else {log: copies for log, copies in now.items() if log in found}
+        suspects = sorted({family(log) for log in found})
+    return found or {}
 
 
 def _is_lost(directory: Directory, log: str, copies: Copies, lost: Set[str]) -> bool:
     best = max(copies.values(), key=lambda copy: (copy.position, bool(copy.sets)))
     if any(copy.deleted for copy in copies.values()):
         return False
-    if replica_survey.is_nowhere(copies) and directory.stage(log) >= Stage.OPEN and not best.sets:
+    if replica_survey.is_nowhere(copies) and directory.stage(log) >= Stage.OPEN:
         return True
     voters = {name for name, copy in copies.items() if not copy.has_forgotten and copy.owed <= best.position}
     return any(
@@ -71,7 +76,7 @@ def statement(directory: Directory, found: dict[str, Copies]) -> str:
         )
     if runs := [run for run in cut_short if run in nowhere]:
         lines.append(f"{len(runs):,} runs have no copy left, and fail: {listed(runs)}.")
-    if batches := sorted({log.rpartition("-")[0] for log in nowhere if directory.is_table(log)}):
+    if batches := sorted({family(log) for log in nowhere if directory.is_table(log)}):
         lines.append(
             "The runs of these batches share a table or a plan that has no copy left, so they may fail, and "
             f"their results can no longer be exported: {listed(batches)}."
@@ -79,11 +84,11 @@ def statement(directory: Directory, found: dict[str, Copies]) -> str:
     return "\n".join(lines) or "No saved row is lost."
 
 
-async def rebuild(cluster: Cluster) -> bool:
-    """For the directory's master. Has some of the lost logs rebuilt, and says whether there were any."""
+async def rebuild(cluster: Cluster) -> None:
+    """For the directory's master. Has some of the lost logs rebuilt, or records that none is left."""
     directory, version = cluster.directory, cluster.directory.brokers_version
     found = dict(islice((await find(cluster, directory.lost)).items(), _LOGS_AN_ENTRY))
-    if found and version == directory.brokers_version:
+    if version == directory.brokers_version:
         keepers = {log: _keeper(copies)[0] for log, copies in found.items()}
         runs = [log for log, copies in found.items() if _is_cut_short(directory, log, copies)]
         for run in runs:  # first, so that the old run's end can name its successor
@@ -96,7 +101,6 @@ async def rebuild(cluster: Cluster) -> bool:
             by_keeper[directory.keepers[log]].append(log)
         for keeper, logs in sorted(by_keeper.items()):
             await cluster.peers.ask(keeper, Rebuild(directory.version, sorted(logs)), bool, _ANSWER_S)
-    return bool(found)
 
 
 async def answer(cluster: Cluster, question: Rebuild) -> bool:

@@ -27,7 +27,6 @@ class BrokerRemoval:
     def __init__(self, cluster: Cluster) -> None:
         self.delay = ""  # why the leaving brokers are not forgotten yet, if this is the directory's master
         self._cluster = cluster
-        self._rebuilt_version = 0  # the list of brokers for which no log was found to lack its majority
         self._checked_lives: dict[str, int] = {}
 
     async def settle(self) -> None:
@@ -36,8 +35,9 @@ class BrokerRemoval:
             self.delay = ""
         if cluster.directory_log.epoch is None:
             return
-        if directory.lost & directory.leaving:
-            await self._rebuild_lost_logs()
+        if directory.is_giving_up:
+            with suppress(Unavailable):  # it waits for every broker that stays
+                await lost_logs.rebuild(cluster)
         elif self._checked_lives != cluster.logs.lives:
             await self._look_for_losses()
         if directory.leaving:
@@ -45,13 +45,6 @@ class BrokerRemoval:
                 self.delay = await self._forget_leaving()
             except Unavailable as error:
                 self.delay = str(error)
-
-    async def _rebuild_lost_logs(self) -> None:
-        version = self._cluster.directory.brokers_version
-        if self._rebuilt_version != version:
-            with suppress(Unavailable):  # `_forget_leaving` says who is awaited
-                if not await lost_logs.rebuild(self._cluster):
-                    self._rebuilt_version = version
 
     async def _look_for_losses(self) -> None:
         """A log that has moved, and then lost every copy with its members' disks, has nobody to miss it."""
@@ -75,7 +68,7 @@ class BrokerRemoval:
             self._checked_lives = lives
             for name in sorted(missing or ()):
                 evidence = f"the brokers have lost run {name}, or have old copies only"
-                log.error("%s", evidence)
+                log.error("%s; see `convoy broker give-up`", evidence)
                 cluster.logs.note_loss(evidence, directory.slot(name)[1].members)
 
     async def _forget_leaving(self) -> str:

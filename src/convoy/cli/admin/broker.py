@@ -247,14 +247,16 @@ def vouch(
 
 @app.command()
 def give_up(
-    lost: Annotated[list[str], typer.Argument(metavar="NAME...", help="Brokers or sites, gone for good.")],
+    lost: Annotated[
+        list[str] | None, typer.Argument(metavar="[NAME...]", help="Brokers or sites, gone for good.")
+    ] = None,
     accept_loss: Annotated[
         bool, typer.Option("--accept-loss", help="Go ahead, and not only say what would be lost.")
     ] = False,
     profile: Profile = None,
 ) -> None:
-    """Remove brokers that held most copies of some runs. Those go on as new runs, from the rows left."""
-    _order(profile, admin.GiveUp(lost, accept_loss))
+    """End the runs whose copies are mostly or all gone. They go on as new runs, from any rows left."""
+    _order(profile, admin.GiveUp(lost or [], accept_loss))
 
 
 @app.command()
