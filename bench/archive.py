@@ -60,7 +60,7 @@ def main() -> None:
             batches = [batch, client.rerun(batch).batch] if options.load else [batch]
             cpu_s, began_s = brokers_cpu_s(fleet), time.monotonic()
             away.rename(archive)
-            while not any(archive.glob("*/*.zip")):
+            while not any(archive.glob("*/*/*.zip")):
                 time.sleep(0.02)
             first_s = time.monotonic()
             for number in range(options.kills):
@@ -69,7 +69,7 @@ def main() -> None:
                 time.sleep(5)
             while not client.batches()[0].is_archived:
                 time.sleep(0.1)
-            now_s, sizes = time.monotonic(), [path.stat().st_size for path in (archive / batch).iterdir()]
+            now_s, sizes = time.monotonic(), [path.stat().st_size for path in archive.glob(f"*/{batch}/*")]
             print(f"{sum(sizes) / 1e6:.1f} MB in {len(sizes)} files", end=", ")
             print(f"archived after {now_s - began_s:.1f} s, {now_s - first_s:.1f} s from the first file")
             if not (options.kills or options.load):

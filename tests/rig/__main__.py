@@ -21,6 +21,7 @@ from rig import judge, workloads
 from rig.clients import Clients, Record
 from rig.faults import Nemesis
 from rig.fleet import ARCHIVES, ENDED, Fleet, write_fleet
+from rig.more_rules import batch_of
 from rig.plans import PLANS
 
 now = time.monotonic
@@ -78,11 +79,13 @@ def inspect(fleet, clients):
 
 
 def look_into_archives(fleet, record, listed, known):
-    """Gives them 40 s to hold just the runs that are listed."""
+    """Gives them 40 s to hold the runs that are listed, and no batch without one."""
     deadline = now() + 40
     while True:
+        fleet.prune()
         damaged, sound = map(fleet.archived, ARCHIVES)
-        if (listed <= set(sound) and {*damaged, *sound} & known <= listed) or now() > deadline:
+        held = {batch_of(run) for run in {*damaged, *sound} & known}
+        if (listed <= set(sound) and held <= set(map(batch_of, listed))) or now() > deadline:
             return record.add("archives", t0=now(), damaged=damaged, sound=sound)
         time.sleep(1)
 

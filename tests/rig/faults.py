@@ -887,12 +887,15 @@ class Nemesis:
 
     def archive_damaged(self, rng):
         def begin():
-            paths = list((self.fleet.folder / ARCHIVES[0]).glob("*/*"))
+            paths = list((self.fleet.folder / ARCHIVES[0]).glob("*/b*/*"))
             for path in rng.sample(paths, len(paths) // 2):
                 with contextlib.suppress(OSError):
                     flip([path], rng, 1) if rng.random() < 0.6 else path.unlink()
 
         self.fault("archive damaged", "harmless", ARCHIVES[:1], begin)
+
+    def archive_pruned(self, rng):
+        self.fault("archives pruned", "harmless", ARCHIVES, self.fleet.prune)
 
     def forget_caches(self):
         with self.claim(names := list(self.members), 30):
@@ -984,7 +987,7 @@ class Nemesis:
             "drivers": {"driver": 12},
             "driver storms": {"driver_storm": 6},
             "stopped drivers": {"drivers_left_stopped": 1},
-            "archives": {"archive_down": 1, "archive_damaged": 1},
+            "archives": {"archive_down": 1, "archive_damaged": 1, "archive_pruned": 1},
             "rotate": {"rotate": 1},
             "shares": {"share": 10},
             "runners": {"runner": 1},

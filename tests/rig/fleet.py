@@ -150,10 +150,8 @@ class Fleet:
     def admin(self, *words, timeout=60):
         return self.convoy("broker", *words, "--profile", self.operator, timeout=timeout)
 
-    def claim_archives_if_asked(self):
-        said = self.admin("list")
-        if "claim-archive" in said.stdout + said.stderr:
-            self.admin("claim-archive")
+    def prune(self):
+        return self.convoy("archive", "prune", "--profile", self.operator)
 
     def refresh(self):
         self.nodes = {node["name"]: node for node in json.loads(self.do("status", "--json"))["nodes"]}
@@ -274,7 +272,7 @@ class Fleet:
     def archived(self, archive):
         """The runs of which an archive has any part, in files that match their names."""
         runs = set()
-        for path in (self.folder / archive).glob("*/*-*"):
+        for path in (self.folder / archive).glob("*/*/*-*"):
             with contextlib.suppress(OSError, zipfile.BadZipFile):
                 if sha(data := path.read_bytes()) in path.name:
                     file = zipfile.ZipFile(io.BytesIO(data))

@@ -36,7 +36,8 @@ def archives(judge):
         for run in sorted(left - set(event["sound"])):
             judge.broke("ended runs are archived", event["t0"], run)
         for run in sorted({*event["sound"], *event["damaged"]} & judge.seen.keys() - left):
-            judge.broke("deleting reaches the archives", event["t0"], run)
+            if batch_of(run) not in set(map(batch_of, left)):  # a run's bytes go with its batch's
+                judge.broke("deleting reaches the archives", event["t0"], run)
 
 
 def pauses(judge):

@@ -48,14 +48,6 @@ def test_pages_are_small_and_an_ended_run_is_asked_for_once(monkeypatch):
     assert {id for page in broker.pages for id in page} == {f"b-{n}" for n in range(0, 400, 4)}
 
 
-def test_a_cancelled_run_is_asked_for_again_as_an_archive_may_bring_back_its_finish(monkeypatch):
-    monkeypatch.setattr(night, "_UNFINISHED_S", 0.0)
-    broker, nights = Broker([run(0, "cancelled")]), Nights()
-    assert nights.night(broker, "b").overview.states == {"cancelled": 1}
-    broker.runs["b-0"] = run(0, "finished")
-    assert nights.night(broker, "b").overview.states == {"finished": 1}
-
-
 def test_only_a_run_that_waits_for_cpu_costs_a_look_at_its_batch():
     runs = [run(0, "running"), run(1, "running", uncrowded_steps_per_s=9.0), run(2, "running")]
     broker, nights = Broker(runs), Nights()
@@ -127,16 +119,6 @@ def test_a_large_batch_lists_some_runs_and_counts_each_once(monkeypatch):
     assert (sheet.counts, sheet.unjudged, len(shown.runs)) == ({"passed": 600, "broke a limit": 100}, 0, 40)
     del client.runs["b-6"]
     assert look()[0].counts == {"passed": 600, "broke a limit": 99}
-
-
-def test_a_large_batch_is_counted_again_once_an_archive_has_given_it_other_ends(monkeypatch):
-    monkeypatch.setattr(large_batch, "LISTED_RUNS", 100)
-    client, nights = Campaign(140), Nights()
-    client.runs = {each.id: each for each in (run(n, "cancelled") for n in range(140))}
-    assert nights.to_judge(client, "b")[1].verdicts == {"did not finish": 120, "broke a limit": 20}
-    client.go_to(140)
-    client.session.ask = lambda *_: RunIds(list(client.runs), "index-1")
-    assert nights.to_judge(client, "b")[1].verdicts == {"passed": 120, "broke a limit": 20}
 
 
 def test_a_large_batchs_forecast_leaves_out_its_pause(monkeypatch):

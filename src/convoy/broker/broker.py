@@ -12,6 +12,7 @@ from convoy.broker.admission import admitter
 from convoy.broker.api import members
 from convoy.broker.api.dispatch import Dispatcher
 from convoy.broker.archive.reader import Archive
+from convoy.broker.archive.stores import SURVEY_S
 from convoy.broker.base import halt
 from convoy.broker.base.peers import Peers
 from convoy.broker.base.tasks import Future, Tasks
@@ -40,21 +41,19 @@ from convoy.broker.upkeep import (
     archivist,
     cut_off,
     effects,
-    intake,
     leaving_hosts,
     lost_logs,
-    ownership,
     pins,
     reading_back,
     sealing,
     slowness,
+    tombstones,
 )
 from convoy.broker.upkeep.host_lists import PROVE_S, HostLists
 from convoy.broker.upkeep.leader_balance import PERIOD_S, Balancer
 from convoy.broker.upkeep.orphans import Sweeper
 from convoy.broker.upkeep.removal import BrokerRemoval
 from convoy.broker.upkeep.retention import EXPIRE_S, Retention
-from convoy.broker.upkeep.retrieval import Retriever
 from convoy.capabilities import OURS, Software
 from convoy.errors import Refused, Unavailable
 from convoy.log.logs import Logs
@@ -175,16 +174,11 @@ class Broker:
         self._dispatcher = dispatcher = Dispatcher(
             cluster, startup_check, held, self.verdicts, random, shell.resolve, self._builds
         )
-        self.ownership = ownership.Ownership(cluster, Random(seed))
-        self._retention = Retention(cluster, dispatcher.customers.surveyor, self.ownership)
+        self._retention = Retention(cluster, dispatcher.customers.surveyor)
         sealer = sealing.Sealer(cluster, dispatcher.customers.surveyor, held.tables, self.verdicts)
-        retriever = Retriever(cluster, dispatcher.customers.surveyor, sealer)
-        self._archivist = archivist.Archivist(
-            cluster, self.ownership, sealer, retriever, self._retention, Random(seed)
-        )
-        self._intake = intake.Intake(cluster, self.ownership, retriever)
+        self._archivist = archivist.Archivist(cluster, sealer, self._retention, Random(seed))
+        self._tombstones = tombstones.Tombstones(cluster)
         self.ask, self.redeem, self.operators = dispatcher.ask, dispatcher.redeem, dispatcher.operators
-        self.operators.claim_archive = self.ownership.claim
         self.membership = dispatcher.operators.membership
         self._inputs = InputService(cluster, self.held)
         self._leaving = leaving_hosts.LeavingHosts(cluster, startup_check, self.membership.record)
@@ -213,8 +207,8 @@ class Broker:
         self._tasks.repeat(30.0, self._when_sure(self._sweeper.sweep))
         self._tasks.repeat(EXPIRE_S, self._when_sure(self._retention.review))
         self._tasks.repeat(archivist.PERIOD_S, self._when_sure(self._archivist.review))
-        self._tasks.repeat(ownership.PERIOD_S, self._when_sure(self.ownership.review))
-        self._tasks.repeat(intake.PERIOD_S, self._when_sure(self._intake.review))
+        self._tasks.repeat(tombstones.PERIOD_S, self._when_sure(self._tombstones.review))
+        self._tasks.repeat(SURVEY_S, self.cluster.archive.stores.survey)
         self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
         self._tasks.repeat(adoption.PERIOD_S, self._when_sure(lambda: adoption.review(self.cluster)))
         self._tasks.repeat(leaving_hosts.PERIOD_S, self._when_sure(self._leaving.review))
@@ -326,9 +320,8 @@ class Broker:
             code_digest=machine_code.digest(self.operators.code), code_folder=self.operators.code_folder,
             missed_suppliers=frozenset(self._pinning.suppliers - heard), wants_hosts=hosts.is_meeting,
             has_archive=bool(self.cluster.archive.stores.all), trips_ms=self.slowness.trips_ms,
-            archive_trouble=self._archive_trouble(), home=self.ownership.home,
-            archive_handicap=self.ownership.handicap, boot=self.ownership.boot,
-            began_empty=self.ownership.began_empty, directory_master=self._logs.master(DIRECTORY),
+            archive_trouble=self._archive_trouble(),
+            archive_reach=self.cluster.archive.stores.reach, directory_master=self._logs.master(DIRECTORY),
             heard_counts=hosts.heard_counts(),
         )  # fmt: skip
         beats, nameless = self._peers.beats, structs.replace(beat, heard_hosts=frozenset())
@@ -337,9 +330,8 @@ class Broker:
             self._peers.tell(peer, beat if wants_hosts else nameless)
 
     def _archive_trouble(self) -> str:
-        of_a_batch = next(iter(self._archivist.troubles.values()), self._intake.trouble)
-        access = self.ownership.access
-        return access.trouble or of_a_batch or access.awaits_claim
+        of_the_work = {**self._tombstones.troubles, **self._archivist.troubles}
+        return self.cluster.archive.stores.trouble or next(iter(of_the_work.values()), "")
 
     async def _take_stock(self) -> None:
         self._log_count = await self.disk_budget.update()

@@ -15,7 +15,7 @@ import uvloop
 
 from convoy import capabilities
 from convoy.broker.api.tokens import Tokens
-from convoy.broker.archive.settings import open_all
+from convoy.broker.archive.settings import open_all, places
 from convoy.broker.base.tasks import Crashed, Future
 from convoy.broker.broker import TICK_S, Broker
 from convoy.broker.cluster.config import BrokerConfig
@@ -34,7 +34,6 @@ from convoy.broker.restore.standing import Standing, dismissal
 from convoy.broker.storage import damage
 from convoy.broker.storage.disk_driver import DiskDriver
 from convoy.broker.storage.sqlite_store import Damaged
-from convoy.broker.upkeep import ownership
 from convoy.broker.upkeep.held_logs import all_logs_are_held
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.master.placement.host import SHORT_LAG_S
@@ -133,9 +132,7 @@ class Service:
         broker.slowness.cpu_s = time.thread_time
         stores = broker.cluster.archive.stores
         stores.all, stores.in_thread = open_all(config.archive), self._in_thread
-        broker.cluster.archive.cluster_id = self._credentials.cluster
-        broker.ownership.home = ownership.home(self._credentials.cluster, config.data)
-        broker.ownership.boot = ownership.boot(broker.ownership.home)
+        stores.cluster, broker.cluster.archive.places = self._credentials.cluster, places(config.archive)
         self._publish_code()
         self._monitor = Monitor(broker, self._credentials)
         self._judge = JudgeDriver(config.name, config.data, self._ask)

@@ -52,6 +52,7 @@ COMMANDS = {
     "reference": Command("customer.reference", "reference", "Run scenarios here, from FMUs that you hold."),
     "fleet": Command("local.fleet", "app", "Run a whole deployment on this machine."),
     "broker": Command("admin.broker", "app", "Run a broker."),
+    "archive": Command("admin.archive", "app", "Make an archive, or free it of what was deleted."),
     "host": Command("admin.host", "app", "Run a supplier's host agent."),
     "deploy": Command("admin.deploy", "deploy", "Write each machine's files for a real deployment."),
     "rotate": Command("admin.deploy", "rotate", "Replace the key with which brokers sign credentials."),
@@ -63,7 +64,7 @@ COMMANDS = {
     "revoke": Command("admin.invite", "revoke", "Void a party's credentials, or withdraw an invitation."),
     "qualify": Command("admin.host", "qualify", "Test whether a model repeats and restores exactly."),
 }
-_NOT_IN_A_CLIENT = ("demo", "example", "reference", "fleet", "host", "deploy", "rotate", "qualify")
+_NOT_IN_A_CLIENT = ("demo", "example", "reference", "fleet", "host", "archive", "deploy", "rotate", "qualify")
 _HAVE_OWN_SIGNALS = ("broker", "host", "qualify", "fleet", "dashboard")
 
 

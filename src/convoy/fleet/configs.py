@@ -21,6 +21,7 @@ from convoy.errors import Refused
 from convoy.host.owner.config import HostConfig
 from convoy.scenario.model import toml_file
 from convoy.wire.link.route import split_address
+from convoy.wire.messages.admin import OPERATORS_COMPANY
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.identity import ISSUED_FILE, Credentials, Identity
 from convoy.wire.trust.key_files import lasting_secret, write_secret
@@ -28,7 +29,7 @@ from convoy.wire.trust.key_files import lasting_secret, write_secret
 T = TypeVar("T", bound=Struct)
 Settings = dict[str, Any]
 
-OPERATOR = Identity("operator", "convoy", "operator")
+OPERATOR = Identity("operator", OPERATORS_COMPANY, "operator")
 CREDENTIALS = "credentials"
 _OWN_HOST_KEYS = ("name", "supplier", "credentials", "brokers")
 

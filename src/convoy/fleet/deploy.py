@@ -1,6 +1,6 @@
 """Writes what each machine of a real deployment needs. It touches no machine itself.
 
-OUT/machines/MACHINE/   goes to that machine: a folder for each node, and systemd/
+OUT/machines/MACHINE/   goes to that machine: a folder for each node, systemd/, and timers/ with prune.toml
 OUT/customers/          profiles for customers
 OUT/operator.toml       the operator's profile
 OUT/authority/          the root, which stays here, and the intermediate, which brokers get
@@ -25,6 +25,7 @@ from convoy.wire.trust.key_files import write_secret
 
 FOUNDING_FILE = "founding.json"
 _AUTHORITY = "authority"
+_PRUNE_PROFILE = "prune.toml"
 
 
 class _Founding(Struct):
@@ -148,6 +149,8 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
             runtime = systemd.keeping(witness)
             _write_unit(folder, described, identity, section.data, systemd.BROKER + runtime)
             machines.setdefault(machine, []).append(name)
+        if described.archive:
+            _write_pruner(folder, described, authority, machines[machine][0], public)
 
     for company, supplier in described.suppliers.items():
         for machine, name in supplier.hosts(company):
@@ -167,7 +170,9 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
         profile = out / "customers" / f"{company}.toml"
         configs.write_client(profile, authority, Identity("customer", company, company), public, {})
 
-    configs.tell_brokers(authority, [*_people(out), *out.glob(f"machines/*/*/{configs.CREDENTIALS}")])
+    pruners = map(configs.credentials_of, out.glob(f"machines/*/{_PRUNE_PROFILE}"))
+    nodes = out.glob(f"machines/*/*/{configs.CREDENTIALS}")
+    configs.tell_brokers(authority, [*_people(out), *pruners, *nodes])
     homes = sorted(path.parent for path in out.glob(f"machines/*/*/{configs.CREDENTIALS}"))
     return Deployment(
         machines,
@@ -183,6 +188,20 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
         survives=Survival(described.replicas // 2, dict.fromkeys(site_names, len(site_names) >= 3)),
         may_found_again=has_spread and not (founding.has_run or founding.is_recovered),
     )
+
+
+def _write_pruner(
+    folder: Path, described: Sites, authority: Authority, broker: str, brokers: dict[str, str]
+) -> None:
+    """On every machine, so that losing one stops no pruning. Two that prune at once do no harm."""
+    pruner = Identity("viewer", OPERATOR.company, f"prune-{broker[-58:]}")
+    configs.write_client(folder / _PRUNE_PROFILE, authority, pruner, brokers, {})
+    home = PurePosixPath(described.folder)
+    command = [described.program, "archive", "prune", "--config", str(home / broker / "broker.toml")]
+    command += ["--profile", str(home / _PRUNE_PROFILE)]
+    (timers := folder / "timers").mkdir(exist_ok=True)  # apart from the units that are enabled at once
+    (timers / "convoy-archive-prune.service").write_text(systemd.prune_unit(described.user, command))
+    (timers / "convoy-archive-prune.timer").write_text(systemd.PRUNE_TIMER)
 
 
 def _data(root: str | None, name: str) -> str:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec import structs, to_builtins
 
-from convoy.broker.archive.settings import places
+from convoy.broker.archive.settings import Place, places
 from convoy.broker.directory.entries import Location
 from convoy.errors import ConvoyError, Refused
 from convoy.fleet import configs
@@ -27,9 +27,10 @@ from convoy.fleet.layout import (
 from convoy.scenario.model import toml_file
 from convoy.wire.link.route import join_address, split_address
 from convoy.wire.trust.authority import Authority
-from convoy.wire.trust.identity import Identity
+from convoy.wire.trust.identity import Credentials, Identity
 
 CUSTOMER = Identity("customer", "korvath", "engineer")
+_ARCHIVES_FILE = "archives.txt"  # those in which the fleet has made its folder
 _SPARE_FILES = 500
 _PORTS = range(10_000, 30_000)  # below those that the kernel gives to outgoing connections
 
@@ -82,16 +83,17 @@ def write(folder: Path, layout: Layout, description: Description, path: Path) ->
     brokers = description.brokers
     replicas = brokers.replicas_of(layout.founders)
     settings = {name: _host_settings(folder, name, description, path) for name in description.suppliers}
-    archive = _archive(description, path)
+    archive = places(description.brokers.archive, path)
     for node in layout.nodes:
         if node.address:
-            _write_broker(folder, layout, node, replicas, brokers.witness, archive)
+            _write_broker(folder, layout, node, replicas, brokers.witness, to_builtins(archive) or None)
             continue
         own = {"data": "data", "proxy": layout.proxy_for(node.name)}
         identity = Identity("host", node.company, node.name)
         home = node_folder(folder, node.name)
         configs.write_host(home, authority, identity, layout.brokers, settings[node.company] | own)
     _write_profiles(folder, layout)
+    _init_archives(folder, archive)
     people = [configs.credentials_of(folder / name) for name in (PROFILE, OPERATOR_PROFILE)]
     configs.tell_brokers(authority, [*people, *folder.glob(f"nodes/*/{configs.CREDENTIALS}")])
 
@@ -103,13 +105,18 @@ def write_added_broker(folder: Path, layout: Layout, node: Node) -> None:
     layout.save(folder)
 
 
-def _archive(description: Description, path: Path) -> object:
-    found = places(description.brokers.archive, path)
-    for each in found:
-        if each.is_folder:
-            with suppress(OSError):  # the brokers say what is wrong with it
-                Path(each.at).mkdir(0o700, parents=True, exist_ok=True)
-    return to_builtins(found) or None
+def _init_archives(folder: Path, archives: list[Place]) -> None:
+    """Each only once, as one that is missing at a later start may only lack its mount."""
+    record = folder / _ARCHIVES_FILE
+    made = record.read_text().splitlines() if record.exists() else []
+    cluster = Credentials.load(configs.credentials_of(folder / OPERATOR_PROFILE)).cluster
+    for place in (each for each in archives if each.name not in made):
+        with suppress(OSError):  # the brokers say what is wrong with it
+            if place.is_folder:
+                Path(place.at).parent.mkdir(parents=True, exist_ok=True)
+            place.init(cluster)
+            made.append(place.name)
+            record.write_text("".join(f"{name}\n" for name in made))
 
 
 def _host_settings(folder: Path, supplier: str, description: Description, path: Path) -> configs.Settings:

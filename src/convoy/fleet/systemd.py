@@ -34,6 +34,32 @@ UMask=0077
 [Install]
 WantedBy=multi-user.target
 """
+_PRUNE = """\
+[Unit]
+Description=Remove what Convoy has deleted from its archives
+Wants=network-online.target
+After=network-online.target
+
+[Service]
+Type=oneshot
+User={user}
+ExecStart={command}
+NoNewPrivileges=yes
+UMask=0077
+PrivateTmp=yes
+ProtectSystem=full
+"""
+PRUNE_TIMER = """\
+[Unit]
+Description=Prune Convoy's archives every hour
+
+[Timer]
+OnCalendar=hourly
+RandomizedDelaySec=1h
+
+[Install]
+WantedBy=timers.target
+"""
 BROKER = """\
 AmbientCapabilities=CAP_NET_BIND_SERVICE
 PrivateTmp=yes
@@ -65,16 +91,19 @@ def keeping(witness: PurePath) -> str:
 
 
 def unit(node: Identity, user: str, command: Sequence[str], data: PurePath, special: str) -> str:
-    program, *arguments = command  # variables are expanded in the arguments only
-    words = [program, *(argument.replace("$", "$$") for argument in arguments)]
     return _UNIT.format(
         role=node.role,
         name=node.name,
         user=user,
-        command=" ".join(map(_word, words)),
+        command=_command(command),
         data=_word(str(data)),
         special=special,
     )
+
+
+def prune_unit(user: str, command: Sequence[str]) -> str:
+    """The service that PRUNE_TIMER starts."""
+    return _PRUNE.format(user=user, command=_command(command))
 
 
 def write_for_invited_host(config: HostConfig, path: Path) -> Path | None:
@@ -98,6 +127,11 @@ def write_for_invited_host(config: HostConfig, path: Path) -> Path | None:
         unit(Identity("host", config.supplier, config.name), user, command, config.data, special)
     )
     return target
+
+
+def _command(command: Sequence[str]) -> str:
+    program, *arguments = command  # variables are expanded in the arguments only
+    return " ".join(map(_word, [program, *(argument.replace("$", "$$") for argument in arguments)]))
 
 
 def _word(text: str) -> str:

@@ -306,8 +306,6 @@ class Logs(Engine):
         """Of a log that this broker leads."""
         return self._state.was_rebuilt(self._state.replicas[log])
 
-    overrides = 0
-
     def unended(self) -> list[str]:
         """The logs held here that do not rest."""
         return list(self._state.active)

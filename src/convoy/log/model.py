@@ -172,6 +172,3 @@ class Reader(Protocol):
 
     def find_last(self, log: str, kind: int, up_to_index: int) -> tuple[int, int] | None:
         """The index and mark of the last record of a kind."""
-
-
-Generation = Past

@@ -54,7 +54,7 @@ class DirectoryStore:
     _PUT_ATTEMPTS = 5
 
     def __init__(self, root: Path, durable: bool = False) -> None:
-        """A durable one never makes its root, whose absence may mean that a disk is not mounted."""
+        """A durable one makes no folder but an object's own, as a missing one may be a missing mount."""
         self._root = root
         self._durable = durable
 
@@ -69,8 +69,8 @@ class DirectoryStore:
                 self._root.mkdir(mode=_ROOT_MODE, parents=True, exist_ok=True)
             folder = os.open(self._root, os.O_DIRECTORY)
             opened.callback(os.close, folder)
-            for name in names:
-                if make:
+            for depth, name in enumerate(names, 1):
+                if make and (depth == len(names) or not self._durable):
                     with contextlib.suppress(FileExistsError):
                         os.mkdir(name, dir_fd=folder)
                     if self._durable:

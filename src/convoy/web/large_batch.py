@@ -23,9 +23,8 @@ _LOOK_S = 3.0  # for so long one request goes on to further pages
 class Tally:
     """What the ended runs of one batch have come to, as far as they have been looked at."""
 
-    def __init__(self, ids: Sequence[str], edition: str) -> None:
+    def __init__(self, ids: Sequence[str]) -> None:
         self.size = len(ids)  # the batch's runs. Once one is deleted, the tally is begun again
-        self.edition = edition  # likewise once this changes: see `RunIds`
         self.verdicts: Counter[Verdict] = Counter()
         self.unchecked = self.recoveries = 0
         self.ended_at = 0.0

@@ -27,7 +27,6 @@ _RUN_BYTES = 1500
 _REBUILD_BYTES = 400
 _SHARED_S = 1.0  # for so long, or a few times what it took to gather, a status serves all who look
 _REST = 3
-_UNFINISHED_S = 60.0  # after a restore, an archive may show that a run which ended otherwise had finished
 _TALLIES = 16
 _LISTED_LIVE = 2000  # of a large batch
 
@@ -121,8 +120,8 @@ class Nights:
         runs = _runs(client, batch)
         if (size := len(runs.ids)) <= large_batch.LISTED_RUNS:
             return runs.ids, None
-        if (tally := self._tallies.get(batch)) is None or (tally.size, tally.edition) != (size, runs.edition):
-            self._tallies.put(batch, tally := Tally(runs.ids, runs.edition), 1 << 20)
+        if (tally := self._tallies.get(batch)) is None or tally.size != size:
+            self._tallies.put(batch, tally := Tally(runs.ids), 1 << 20)
         return runs.ids, tally
 
     def _night(self, client: Client, ids: list[str]) -> Night:
@@ -176,8 +175,7 @@ class Nights:
         now_s = time.monotonic()
         until_s = now_s + min(max(_SHARED_S, _REST * (now_s - began_s)), 10 * _SHARED_S)
         for run, gain in (each for page in fresh for each in page):
-            ended_until_s = float("inf") if run.state == "finished" else now_s + _UNFINISHED_S
-            seen[run.id] = _Seen(run, gain, ended_until_s if run.state in ENDED else until_s)
+            seen[run.id] = _Seen(run, gain, float("inf") if run.state in ENDED else until_s)
             rebuilds = len(run.recoveries) + len(run.moves)
             self._seen.put(run.id, seen[run.id], _RUN_BYTES + _REBUILD_BYTES * rebuilds)
         return [seen[id] for id in ids if id in seen]

@@ -1,13 +1,13 @@
-"""Archives and the retention on a simulated cluster. `sim.archive` adds random faults and restores."""
+"""Archives and the retention on a simulated cluster. `sim.archive` adds random faults."""
 
 import pytest
 from sim.archive.world import ArchivingCluster, FakeStore
-from sim.disk import Image
 from support import toys
 from support.archives import DAY_S, archived, await_archiving, batches, damage, trouble
 from support.front import CUSTOMER, OPERATOR, RIVAL, SUPPLIERS, Cluster, batch_of, ring
-from support.restores import back_up, cut, reboot
+from support.restores import cut, reboot
 
+from convoy.broker.archive.shelf import Shelf
 from convoy.broker.base.tasks import Future
 from convoy.broker.directory.entries import Deleted
 from convoy.wire.messages import admin
@@ -49,7 +49,8 @@ def test_logs_stay_while_one_archive_fails_and_operators_hear_why(fault):
     cluster = ArchivingCluster(archives=2)
     cluster.stores[1].fault = fault
     for machine in cluster.machines.values() if fault == "not shared" else ():
-        machine.broker.cluster.archive.stores.all = cluster.archives | {"archive-2": FakeStore()}
+        Shelf(own := FakeStore(), cluster.id).init()
+        machine.broker.cluster.archive.stores.all = cluster.archives | {"archive-2": own}
     cluster.finish(runs := cluster.submit([ring(5)]))
     cluster.until(lambda: cluster.run(5) or trouble(cluster), 100)
     assert "archive-" in trouble(cluster) and not trouble(cluster, CUSTOMER)
@@ -62,7 +63,8 @@ def test_a_file_that_vanishes_after_it_was_read_back_keeps_the_logs_too():
     [store] = cluster.stores
 
     def put(key, data):
-        store.delete(store.files() if "/index-" in key else [])
+        for lost in store.files() if "/index-" in key else ():
+            del store.objects[lost]
         store.objects[key] = data
 
     store.put = put
@@ -94,7 +96,8 @@ def test_a_batch_with_no_sound_copy_gives_no_rows_spoils_no_other_and_can_be_del
     assert (first.waiting_for, second.state) == (["the archive"] * (part == "index"), "finished")
     cluster.until(lambda: "damaged in every archive" in trouble(cluster), 5)
     cluster.demand(rq.Delete(batch_of(runs)))
-    cluster.until(lambda: not cluster.stores[0].list(batch_of(runs)) and not trouble(cluster))
+    cluster.prune()
+    cluster.until(lambda: not cluster.stores[0].of(batch_of(runs)) and not trouble(cluster))
 
 
 def test_brokers_with_full_disks_are_freed_by_the_archive():
@@ -106,61 +109,6 @@ def test_brokers_with_full_disks_are_freed_by_the_archive():
     cluster.run(10)
     cluster.stores[0].fault = None
     await_archiving(cluster)
-
-
-def test_a_run_that_a_restore_leaves_on_no_disk_is_found_in_the_archive():
-    cluster = ArchivingCluster(brokers=2, replicas=1)
-    cluster.stores[0].fault = "down"
-    cluster.finish(runs := cluster.submit([ring(5)] * 4))
-    backups = back_up(cluster) | {"b2": Image()}
-    assert cluster["b2"].runs()
-    cluster.stores[0].fault = None
-    await_archiving(cluster)
-    cluster.run(2)
-    reboot(cluster, list(backups), backups)
-    cluster.run(15)
-    cluster.demand(admin.Override([], True), who=OPERATOR)
-    cluster.run(20)
-    assert [cluster.rows(run) for run in runs] == [toys.lockstep(ring(5))] * 4
-
-
-def test_a_forgotten_batch_outlasts_an_archive_that_looks_empty_for_a_while():
-    cluster = ArchivingCluster()
-    runs, backups, [store] = cluster.submit([ring(5)]), back_up(cluster), cluster.stores
-    await_archiving(cluster)
-    cluster.run(1)  # for the seal's receipt to reach the hosts, by which the restore shows
-    objects, store.objects = store.objects, {}
-    reboot(cluster, list(backups), backups)
-    cluster["b1"].logs.delete(runs[0])
-    cluster.run(15)
-    cluster.demand(admin.Override([], True), who=OPERATOR)
-    cluster.run(10)
-    store.objects = objects
-    cluster.run(10)
-    assert cluster.rows(runs[0]) == toys.lockstep(ring(5))
-
-
-def test_runs_that_seemed_deleted_come_back_as_files_are_copied_in_but_a_deleted_one_does_not():
-    cluster = ArchivingCluster()
-    runs, backups, [store] = cluster.submit([ring(5)] * 3), back_up(cluster), cluster.stores
-    await_archiving(cluster)
-    cluster.demand(rq.Delete(runs[1]))
-    cluster.run(10)
-    objects, store.objects = store.objects, {}
-    reboot(cluster, list(backups), backups)
-    for run in runs[:2]:
-        cluster["b1"].logs.delete(run)
-    cluster.run(15)
-    cluster.demand(admin.Override([], True), who=OPERATOR)
-    cluster.run(10)
-    cluster.demand(admin.ClaimArchive(accept_loss=True), who=OPERATOR)
-    await_archiving(cluster)
-    assert [each.id for each in cluster.status()] == runs[2:]
-    for key in sorted(objects, reverse=True):
-        store.objects[key] = objects[key]
-        cluster.run(10)
-    assert [cluster.rows(run) for run in runs[::2]] == [toys.lockstep(ring(5))] * 2
-    assert "was deleted" in cluster.refusal(rq.GetRows(runs[1]))
 
 
 @pytest.mark.parametrize("kind", [Cluster, ArchivingCluster])
@@ -197,9 +145,10 @@ def test_figures_outlast_rows_and_a_keep_that_comes_as_they_are_worked_out_saves
     cluster.demand(rq.Keep(batch_of([run])))
     judgement.set(Judgement(step_s=7.0))
     cluster.run(20)
-    assert cluster.rows(run) == toys.lockstep(ring(5))
+    assert not cluster.prune()[0].files and cluster.rows(run) == toys.lockstep(ring(5))
     cluster.demand(rq.Keep(batch_of([run]), off=True))
-    cluster.until(lambda: not any("/rows-" in key for key in cluster.stores[0].objects))
+    cluster.until(lambda: cluster.prune()[0].expired)
+    assert not any("/rows-" in key for key in cluster.stores[0].objects)
     asked.clear()
     assert cluster.demand(rq.GetVerdicts({run: 5})).judgements == [judgement.value] and not asked
     assert "has removed the rows" in cluster.refusal(rq.GetRows(run))

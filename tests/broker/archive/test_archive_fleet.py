@@ -72,10 +72,16 @@ def test_results_reports_comparisons_and_reruns_come_from_either_archive_and_del
             assert client.request(rq.GetJob(runs[0].id)).job.shared and report.runs[0].checks
             until(lambda: not any(each.logs for each in client.request(rq.GetBrokers()).brokers), 90)
             until(lambda: client.batches()[0].is_archived, 90)
-            assert sorted(bucket.folders()) == [batch, "owner"]
-            assert "may now change" in night.convoy("broker", "claim-archive", "--profile", operator).stdout
-            name, cells = read_as_documented(folder / batch, 2)
-            shutil.rmtree(folder / batch)
+            [own] = bucket.folders()
+            name, cells = read_as_documented(folder / own / batch, 2)
+            shutil.rmtree(folder / own / batch)
+
+            def prune():
+                config = tmp_path / "fleet/nodes/broker-1/broker.toml"
+                said = night.json("archive", "prune", "--config", config, "--profile", operator)
+                return [(each["deleted"], each["expired"]) for each in said["archives"].values()]
+
+            assert prune() == [([], [])] * 2
             assert client.result(runs[1]).table()[name].to_numpy().tobytes() == cells
             night.assert_matches_reference(client.status(batch))
             assert Visitor(fleet.profile).sign_in().get("series", id=runs[0].id, signals=json.dumps([name]))
@@ -85,7 +91,9 @@ def test_results_reports_comparisons_and_reruns_come_from_either_archive_and_del
 
             night.convoy("keep", again[0].batch)
             night.convoy("broker", "retention", 1, "--rows", 1e-6, "--profile", operator)
-            until(lambda: not any(entry.name.startswith("rows") for entry in bucket.list(batch)), 90)
+            until(lambda: not client.batches()[0].has_rows, 90)
+            assert prune() == [([], [batch])] * 2
+            assert not any(entry.name.startswith("rows") for entry in bucket.list(f"{own}/{batch}"))
             assert client.report(batch).runs == report.runs
             assert "figures only" in night.convoy("batches").stdout
             assert (
@@ -93,7 +101,8 @@ def test_results_reports_comparisons_and_reruns_come_from_either_archive_and_del
             )
             night.assert_matches_reference(again)
             client.delete(batch)
-            until(lambda: not (folder / batch).exists() and not list(bucket.list(batch)), 90)
+            assert prune() == [([batch], [])] * 2
+            assert not (folder / own / batch).exists() and not list(bucket.list(f"{own}/{batch}"))
 
 
 @pytest.mark.parametrize(
@@ -115,3 +124,9 @@ def test_a_folder_that_is_not_there_is_neither_made_nor_taken_for_empty(tmp_path
     for call in lambda: store.put("a/b", b""), lambda: store.get("a/b"), lambda: list(store.list("a")):
         with pytest.raises(OSError, match="no such folder"):
             call()
+
+
+def test_a_mount_that_goes_just_before_a_write_gets_no_file(tmp_path):
+    with pytest.raises(FileNotFoundError):
+        Place(at=str(tmp_path)).open().put("cluster-a/batch/file", b"")
+    assert not any(tmp_path.iterdir())

@@ -3,9 +3,8 @@
 from itertools import product
 
 import pytest
-from broker.archive.test_failing_archives import expire_rows
 from sim.archive.world import ArchivingCluster
-from support.archives import archived, await_archiving, damage
+from support.archives import archived, await_archiving, damage, expire_rows
 from support.front import ring
 
 from convoy.broker.runs import archived_log

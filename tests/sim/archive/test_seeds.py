@@ -2,6 +2,7 @@
 
 import pytest
 
+from convoy.broker.archive import pruning
 from sim.archive.story import Archiving
 from sim.seeds import failure
 
@@ -18,43 +19,41 @@ def always(value):
     return answer
 
 
+def prune_by(believe):
+    """With other tombstones than the cluster's."""
+    prune = pruning.prune
+
+    def planted(shelf, ask):
+        def mislead():
+            answer = ask()
+            answer.tombstones = believe(shelf, answer.tombstones)
+            return answer
+
+        return prune(shelf, mislead)
+
+    return planted
+
+
+BY_THE_FILES = prune_by(lambda shelf, _: [*shelf.tombstones()])
+BY_ANY_RUN = prune_by(lambda _, due: [each.partition("-")[0] for each in due])
+
+
 @pytest.mark.parametrize(
-    ("names", "planted", "act", "words"),
+    ("name", "planted", "act", "words"),
     [
-        ("reading_back.read_back", "", "suffer", "dropped early"),
-        ("removal.find_again retrieval.Retriever.retrieve", False, "forget_seals", "denied"),
-        ("retrieval.Retriever.retrieve", False, "go_back_past_deletions", "the finished runs"),
-        ("tidying.Tidier._is_void", False, "delete_run", "not deleted, only"),
+        ("upkeep.reading_back.read_back", always(""), "suffer", "dropped early"),
+        ("upkeep.tombstones.Tombstones.review", always(None), "delete_runs", "a tombstone for each"),
+        ("archive.shelf.Shelf.require_init", lambda _: b"", "unmount", "under a missing mount"),
+        ("archive.shelf.Shelf.remove", lambda *_: None, "expire", "has kept its rows"),
+        ("archive.pruning.prune", BY_THE_FILES, "run_a_clone", "finished runs"),
+        ("archive.pruning.prune", BY_ANY_RUN, "delete_runs", "whole archives"),
     ],
 )
-def test_a_planted_bug_is_caught(names, planted, act, words, monkeypatch):
+def test_a_planted_bug_is_caught(name, planted, act, words, monkeypatch):
     class Aimed(Archiving):
         def __init__(self, seed):
             super().__init__(seed)
             self.acts = [getattr(self, act)]
 
-    for name in names.split():
-        monkeypatch.setattr(f"convoy.broker.upkeep.{name}", always(planted))
+    monkeypatch.setattr(f"convoy.broker.{name}", planted)
     assert any(words in (failure(Aimed, seed) or "") for seed in range(30))
-
-
-def test_ownership_that_is_lost_for_no_cause_is_caught():
-    def restart():
-        story.finish(story.work())
-        story.check_sound()
-        story.reboot({})
-
-    def disown():
-        for store in story.cluster.stores:
-            store.objects = store.files()
-        story.cluster.run(10)
-
-    story = Archiving(0)
-    story.acts = [restart, disown]
-    assert "asked for in vain" in (failure(lambda seed: story, 0) or "")
-    assert story.claimed_after == (1, 0)
-
-
-@pytest.mark.xfail(strict=False, reason="bug 3590, which is a race")
-def test_a_deletion_does_not_wait_for_an_unanswered_read_back():
-    assert not failure(Archiving, 64)

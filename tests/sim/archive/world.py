@@ -4,12 +4,14 @@ import errno
 import math
 
 from support.front import OPERATOR, Cluster, Machine
-from support.restores import reboot
+from support.restores import back_up, cut, reboot
 
+from convoy.broker.archive import files, pruning
+from convoy.broker.archive.settings import Place
+from convoy.broker.archive.shelf import Shelf
 from convoy.broker.base.tasks import Future
 from convoy.objects.store import Entry
 from convoy.wire.messages import admin
-from convoy.wire.messages import requests as rq
 
 
 class _Hangs(Exception):
@@ -22,6 +24,9 @@ class FakeStore:
         self.fault = None  # "down", "hanging", "full", or "garbling" what it stores
         self.room_bytes = math.inf  # for all its objects
         self.unreadable = set()  # keys that give read errors until they are written anew
+        self.removals_left = None  # before deleting breaks off
+        self.hidden = None  # its objects, while it is not mounted
+        self.serves_a_broker = False
 
     def _reach(self):
         if self.fault == "hanging":
@@ -31,6 +36,7 @@ class FakeStore:
 
     def put(self, key, data):
         self._reach()
+        assert not data or key not in self.objects or files.is_intact(key, data), f"{key} is changed"
         if self.fault == "full" or self.size_bytes + len(data) > self.room_bytes:
             raise OSError(errno.ENOSPC, "No space left on device")
         self.objects[key] = self.objects.get(key, data[:-1]) if self.fault == "garbling" else data
@@ -42,7 +48,12 @@ class FakeStore:
 
     def files(self):
         """Those of batches."""
-        return {key: data for key, data in self.objects.items() if not key.startswith("owner/")}
+        return {
+            key: data for key, data in self.objects.items() if "/README" not in key and "/deleted/" not in key
+        }
+
+    def of(self, batch):
+        return {key: data for key, data in self.objects.items() if f"{batch}/" in key}
 
     def folders(self):
         self._reach()
@@ -60,7 +71,12 @@ class FakeStore:
 
     def delete(self, keys):
         self._reach()
+        assert not self.serves_a_broker, f"a broker removes {keys}"
         for key in keys:
+            if self.removals_left is not None:
+                if not self.removals_left:
+                    raise OSError("it broke off")
+                self.removals_left -= 1
             self.objects.pop(key, None)
 
 
@@ -69,20 +85,25 @@ class _Machine(Machine):
         super().boot()
         stores = self.broker.cluster.archive.stores
         stores.all, stores.in_thread = self.cluster.archives, self._in_thread
-        self.broker.cluster.archive.cluster_id = self.cluster.id
-        self.broker.ownership.home = f"{self.cluster.place}_{self.name}"
-        self.broker.ownership.boot = str(self.cluster.boot)  # less the home, so that each is tested alone
+        stores.cluster = self.cluster.id
+        self.broker.cluster.archive.places = [Place(at=name) for name in stores.all]
+        self.broker.verdicts.judge = self.cluster.judge or self.broker.verdicts.judge
 
     def _in_thread(self, work):
         """The work may be done after its broker has died, as a request on its way is."""
 
         def run():
             try:
+                for store in self.cluster.stores:
+                    store.serves_a_broker = True
                 result = work()
             except _Hangs:
                 return
             except OSError as error:
                 result = error
+            finally:
+                for store in self.cluster.stores:
+                    store.serves_a_broker = False
             process.after(0.0, done.set, result)
 
         done, process = Future(), self.process
@@ -91,36 +112,41 @@ class _Machine(Machine):
 
 
 class ArchivingCluster(Cluster):
-    def __init__(self, *arguments, archives=1, **options):
-        self.archives = {f"archive-{number + 1}": FakeStore() for number in range(archives)}
-        self.stores = list(self.archives.values())
+    def __init__(self, *arguments, archives=1, id="ours", **options):
+        self.id, self.machines = id, {}
+        self.use({f"archive-{number + 1}": FakeStore() for number in range(archives)}, init=True)
         self.archive_delay_s = 0.01
-        self.id, self.place = "ours", "home"
-        self.boot = 0  # the boot id of each machine whose broker starts from now on
+        self.judge = None  # of each broker that starts from now on
         super().__init__(*arguments, **options)
 
     def start_machine(self, name):
         self.machines[name] = _Machine(self, name, self.witness)
         self[name].boot()
 
-    def use(self, archives):
+    def use(self, archives, init=False, at_once=False):
         """From each broker's next start."""
         self.archives, self.stores = dict(archives), list(archives.values())
+        for shelf in self.shelves() if init else ():
+            shelf.init()
+        for machine in self.machines.values() if at_once else ():
+            machine.broker.cluster.archive.stores.all = self.archives
+            machine.broker.cluster.archive.places = [Place(at=name) for name in archives]
+
+    def shelves(self):
+        return [Shelf(store, self.id) for store in self.stores]
+
+    def prune(self, ask=None, **options):
+        ask = ask or (lambda: self.demand(admin.GetArchives(), who=OPERATOR))
+        return [pruning.prune(shelf, ask, **options) for shelf in self.shelves()]
 
     def restore(self, backups):
         reboot(self, list(backups), {name: disk.copy() for name, disk in backups.items()})
 
-    def accept_loss(self):
-        """If the brokers halt, or stay in doubt."""
-        self.run(15)
-        while not isinstance(self.ask(admin.Override([], True), who=OPERATOR), rq.Failure):
-            self.run(8)
-
-    def on_trial(self, backups, place="elsewhere", boot=0):
-        """A second cluster, with a clock of its own, that starts on the backups and has the same archives."""
-        trial = ArchivingCluster(self.random.getrandbits(64), len(self.founders), archives=0)
-        trial.use(self.archives)
-        trial.place, trial.boot = place, boot
-        trial.restore(backups)
-        trial.accept_loss()
-        return trial
+    def clone(self):
+        """A second cluster, with a clock of its own and no host, that has these disks, keys and archives."""
+        clone = ArchivingCluster(self.random.getrandbits(64), len(self.founders), archives=0, id=self.id)
+        clone.use(self.archives)
+        cut(clone, clone.hosts)
+        clone.restore(back_up(self))
+        clone.run(15)
+        return clone

@@ -20,7 +20,6 @@ from convoy.broker.directory.backlog import STATES, Stage
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.catalogue_limit import supplier_of
 from convoy.broker.directory.entries import Cancelled, Deleted, Kept, Paused
-from convoy.broker.runs import unread_archive
 from convoy.broker.runs.reading import ask_replicas, members_of
 from convoy.broker.runs.status import PAGE_BYTES, RIDE_OUT_S, Surveyor, outline, waits_for
 from convoy.broker.runs.table_store import TableStore
@@ -72,7 +71,6 @@ class CustomerRequests:
         batch_id, index = batches.split(target)
         batch = self._directory.batches.get(batch_id)
         if batch is None or customer not in (None, batch.customer) or (index or 0) >= batch.runs:
-            unread_archive.require_none_newer(self._cluster)
             raise Refused(
                 f"there is no run or batch with the id {quoted(target)}; `convoy status` lists yours"
             )
@@ -99,11 +97,7 @@ class CustomerRequests:
             if lacks_name and (act := self._directory.cancellation(status.id)):
                 status.cancelled_by, status.cancelled_at = act.by, act.at
 
-        # First, as the archive may be read while the older statuses are on their way.
-        asked = {run.partition("-")[0] for run in runs[: rq.PAGE_RUNS]}
-        unread = {batch for batch in asked if unread_archive.may_have_ended(self._cluster, batch)}
         statuses, rest = await self.surveyor.page(runs, cancel, brief)
-        statuses = [unread_archive.withheld(self._cluster, s) if s.batch in unread else s for s in statuses]
         cancelled = (status.id for status in statuses if status.state == "cancelled")
         if not is_stale and not all(map(self._directory.cancellation, cancelled)):
             await self._cluster.directory_log.catch_up()  # a master has heard of it first
@@ -148,7 +142,7 @@ class CustomerRequests:
             batch = directory.batches[batch_id := runs[first].rpartition("-")[0]]
             backlog, last = directory.backlogs.get(batch_id), first + directory.count_runs(batch) - 1
             is_whole = last < len(runs) and runs[last].startswith(batch_id)
-            if backlog is None or not is_whole or unread_archive.may_have_ended(self._cluster, batch_id):
+            if backlog is None or not is_whole:
                 kept.append(runs[first])
                 first += 1
                 continue
@@ -184,8 +178,6 @@ class CustomerRequests:
         find = self._find if request.rest_of else self._existing  # a run may be deleted between two pages
         if targets in ([], ["last"]):
             newest, older_runs = self._newest_runs(who, only_last=bool(targets))
-            if targets:
-                unread_archive.require_none_newer(self._cluster, *newest[:1])
             if targets and not newest:
                 raise Refused(
                     f'there is no batch yet of {who.name} for "last" to stand for; `convoy batches` lists all'
@@ -221,8 +213,7 @@ class CustomerRequests:
         return runs, sum(map(self._directory.count_runs, older))
 
     def run_ids(self, customer: str | None, request: rq.GetRunIds) -> rq.RunIds:
-        ids, seal = self._existing(customer, request.target), self._directory.seal_of(request.target)
-        return rq.RunIds(ids, seal.index if seal and (seal.was_found or seal.replaces) else "")
+        return rq.RunIds(self._existing(customer, request.target))
 
     def batches(self, customer: str | None, request: rq.GetBatches) -> rq.Batches:
         directory = self._directory
@@ -391,4 +382,6 @@ class CustomerRequests:
             )
         count = len(runs) if unlisted or is_archived else len(statuses)
         text = f"deleted {count:,} run{'s' * (count != 1)}"
+        if is_archived and count < self._directory.count_runs(self._directory.batches[runs[0].split("-")[0]]):
+            text += "; nobody can read it now, and its bytes leave the archive with its batch's"
         return Proposal(Deleted(*batches.split(request.target), self._act(who)), text)

@@ -17,7 +17,7 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Overtaken, Tickets
 from convoy.broker.directory import batches
 from convoy.broker.restore.startup_check import StartupCheck
-from convoy.broker.runs import survival, unread_archive
+from convoy.broker.runs import survival
 from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.verdicts import Verdicts
 from convoy.broker.submit.current_builds import CurrentBuilds
@@ -37,6 +37,11 @@ _WHILE_HALTED = (rq.GetStatus, rq.GetBrokers, rq.GetTicket)
 
 def _asks_why(request: admin.AnyRequest) -> bool:
     return isinstance(request, rq.GetStatus) and read_barrier.bears_doubt(request)
+
+
+def _is_pruner(who: Identity) -> bool:
+    """Prune's timer is a viewer of the operator's company, so that it can change nothing here."""
+    return (who.role, who.company) == ("viewer", admin.OPERATORS_COMPANY)
 
 
 class Dispatcher:
@@ -142,7 +147,6 @@ class Dispatcher:
                 return await self._submissions.check(who.company, request, gone)
             case rq.GetStatus():
                 if request.named and (runs := await runs_named(self._cluster, who, request.named)):
-                    unread_archive.require_none_newer(self._cluster, runs[-1])
                     request.targets, request.rest_of = runs, "status"
                 return await customers.status(who, request, doubt, startup_check)
             case rq.GetRows():
@@ -170,6 +174,8 @@ class Dispatcher:
                 if request.survival and doubt is None:
                     listing.survives = await survival.survey(self._cluster)
                 return listing
+            case admin.GetArchives() if customer is None or _is_pruner(who):
+                return self.operators.archives()
             case rq.GetTokens():
                 return rq.TokenList(list(self._tokens.visible_to(who).values()))
             case rq.MakeToken() | rq.RevokeToken():

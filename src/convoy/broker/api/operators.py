@@ -3,19 +3,19 @@
 import logging
 import math
 import secrets
-from collections.abc import Awaitable, Callable
 
-from msgspec import structs
+from msgspec import structs, to_builtins
 
 from convoy.broker.api import broker_changes
 from convoy.broker.api.members import Membership, token_digest
+from convoy.broker.archive.stores import NO_ARCHIVE
 from convoy.broker.base import halt
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Proposal, Tickets
 from convoy.broker.directory import entries
 from convoy.broker.restore.startup_check import StartupCheck
-from convoy.errors import Refused
+from convoy.errors import Refused, Unavailable
 from convoy.log.model import DIRECTORY
 from convoy.text import listed
 from convoy.wire.messages import admin
@@ -37,8 +37,6 @@ _TELLING_S = 2.0
 
 class OperatorRequests:
     """Lists and changes the brokers and the cluster's settings."""
-
-    claim_archive: Callable[[bool], Awaitable[str]]  # the broker sets it
 
     def __init__(self, cluster: Cluster, tickets: Tickets, startup_check: StartupCheck) -> None:
         self._startup_check = startup_check
@@ -77,6 +75,13 @@ class OperatorRequests:
             row.waits_because = delay if row.leaving else None
             row.archive_trouble = (beats[row.name].archive_trouble or None) if row.name in beats else None
 
+    def archives(self) -> admin.Archives:
+        archive, directory = self._cluster.archive, self._directory
+        if not archive.places and any(beat.has_archive for beat in self._cluster.peers.beats.values()):
+            raise Unavailable(NO_ARCHIVE)
+        places = [to_builtins(place.without_keys()) for place in archive.places]
+        return admin.Archives(archive.stores.cluster, places, [*directory.batches], [*directory.tombstones])
+
     def is_served_in_doubt(self, request: admin.AnyRequest) -> bool:
         """The rest waits: these brokers may be restored, and have forgotten the caller's revocation."""
         if isinstance(request, admin.Revoke) and request.in_doubt and request.name:
@@ -88,6 +93,7 @@ class OperatorRequests:
         if isinstance(request, admin.GetMembers):
             await self.membership.record()
             return self.membership.listing()
+        assert not isinstance(request, admin.GetArchives)
         shown = structs.replace(request, code="") if isinstance(request, _WITH_CODE) else request
         log.info("operator request", extra={"operator": operator.name, "request": repr(shown)[:500]})
         if isinstance(request, admin.Vouch):
@@ -124,8 +130,6 @@ class OperatorRequests:
                 return broker_changes.set_sites(self._cluster, request.sites)
             case admin.SetRetention():
                 return self._set_retention(request.days, request.rows_days)
-            case admin.ClaimArchive():
-                return Proposal(None, await self.claim_archive(request.accept_loss))
             case admin.SetShare():
                 check_name(request.company, "company")
                 if not 1e-3 <= request.share <= 1e3:

@@ -10,9 +10,9 @@ from msgspec import Raw, msgpack
 
 from convoy.broker.archive import files
 from convoy.broker.archive.files import Index, Key, Part
-from convoy.broker.archive.shelf import Shelf, rows_tombstone
+from convoy.broker.archive.shelf import Shelf
 from convoy.broker.directory import batches
-from convoy.broker.directory.batches import Batch, Details, Slot
+from convoy.broker.directory.batches import Batch, Details, Slot, rows_tombstone
 from convoy.broker.directory.entries import Archived
 from convoy.wire.messages.status import RunStatus
 

@@ -50,12 +50,10 @@ class Index(Struct, kw_only=True):
     without: list[int] = []  # the numbers of the runs that it lacks
     has_rows: bool = True
     pieces: dict[str, list[Piece]] = {}  # by part, in order
-    deleted: list[int] = []  # those of `without` that somebody is known to have deleted
-    rowless: list[int] = []  # runs that have only their figures, though the batch `has_rows`
-    unpurged: list[str] = []  # pieces that still hold deleted runs, being unreadable or not yet in turn
+    deleted: list[int] = []  # up to 0.6.0, in place of tombstones: those of `without` that were deleted
+    rowless: list[int] = []  # up to 0.6.0: runs that have only their figures, though the batch `has_rows`
     cluster: str = ""  # that wrote it
-    record: bytes = b""  # the directory's `Batch`, for brokers that have forgotten it
-    is_unclaimed: bool = False  # its writers may have been clones on trial
+    record: bytes = b""  # the directory's `Batch`, for a recovery
 
     def all_pieces(self) -> list[Piece]:
         return [piece for pieces in self.pieces.values() for piece in pieces]

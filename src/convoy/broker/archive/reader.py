@@ -2,13 +2,14 @@
 
 import logging
 from bisect import bisect_left
-from collections.abc import AsyncIterator, Collection, Iterable
+from collections.abc import AsyncIterator, Iterable
 from contextlib import suppress
 from itertools import groupby
 from typing import Any
 
 from convoy.broker.archive import files
 from convoy.broker.archive.files import Index, Key, Members, Part
+from convoy.broker.archive.settings import Place
 from convoy.broker.archive.stores import NO_ARCHIVE, Missing, Stores
 from convoy.broker.base.peers import Peers
 from convoy.broker.base.tasks import Future, Tasks
@@ -44,19 +45,17 @@ class Archive:
 
     def __init__(self, tasks: Tasks, directory: Directory, peers: Peers) -> None:
         self.stores = Stores(tasks)
-        self.cluster_id = ""  # the shell sets it
+        self.places: list[Place] = []  # the shell sets them
         self._peers = peers
         self._tasks = tasks
         self._directory = directory
         self._cache = Cache[tuple[str, str], Index | Members](_CACHED_BYTES)
         self._fetching: dict[tuple[str, str], Future[Index | Members | Unavailable]] = {}
 
-    async def load(self, batch: str, file: str, names: Collection[str] | None = None) -> Any:
+    async def load(self, batch: str, file: str) -> Any:
         """An Index, or Members, which the caller must not change. It raises what `Stores` does."""
         if (contents := self._cache.get((batch, file))) is None:
-            data = await (
-                self.stores.get(batch, file, names) if self.stores.all else self._borrow(batch, file)
-            )
+            data = await (self.stores.get(batch, file) if self.stores.all else self._borrow(batch, file))
             contents, size_bytes = await self.stores.offload(lambda: files.unpack(file, data))
             self._cache.put((batch, file), contents, size_bytes)
         return contents
@@ -75,14 +74,12 @@ class Archive:
             return await self.stores.get(question.batch, question.file)
         return None
 
-    async def members(
-        self, index: Index, part: Part, number: int, names: Collection[str] | None = None
-    ) -> AsyncIterator[tuple[Key, bytes]]:
+    async def members(self, index: Index, part: Part, number: int) -> AsyncIterator[tuple[Key, bytes]]:
         """Those of one run or table, by any index. It raises what `Stores` does."""
         pieces = index.pieces.get(part, [])
         at = bisect_left(pieces, (number, 0), key=lambda piece: piece.last)
         while at < len(pieces) and number in pieces[at].numbers:
-            members: Members = await self.load(index.batch, pieces[at].file, names)
+            members: Members = await self.load(index.batch, pieces[at].file)
             for key in members if part in ("rows", "exchange") else members.keys() & {(number, 0)}:
                 if key[0] == number:
                     yield key, members[key]

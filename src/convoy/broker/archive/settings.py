@@ -6,6 +6,7 @@ from typing import Annotated
 
 from msgspec import Meta, structs
 
+from convoy.broker.archive.shelf import Shelf
 from convoy.errors import Refused
 from convoy.objects.locations import S3
 from convoy.objects.store import DirectoryStore, Store
@@ -22,6 +23,20 @@ class Place(S3, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def is_folder(self) -> bool:
         return "://" not in self.at
+
+    @property
+    def name(self) -> str:
+        """For messages."""
+        return f"{self.at} at {self.endpoint}" if self.endpoint else self.at
+
+    def without_keys(self) -> "Place":
+        return Place(at=self.at, endpoint=self.endpoint, region=self.region)
+
+    def init(self, cluster: str) -> bool:
+        """As `Shelf.init`. It makes a folder too, but not those above it, which may be a missing mount."""
+        if self.is_folder:
+            Path(self.at).mkdir(0o700, exist_ok=True)
+        return Shelf(self.open(), cluster).init()
 
     def open(self) -> Store:
         if self.is_folder:
@@ -54,10 +69,7 @@ def places(setting: Setting, path: Path | None = None) -> list[Place]:
 
 
 def open_all(setting: Setting) -> dict[str, Store]:
-    """By the names that messages use."""
-    return {
-        f"{each.at} at {each.endpoint}" if each.endpoint else each.at: each.open() for each in places(setting)
-    }
+    return {each.name: each.open() for each in places(setting)}
 
 
 def check(setting: Setting, is_redundant: bool, here: bool = True) -> None:

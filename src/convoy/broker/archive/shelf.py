@@ -9,6 +9,7 @@
 Every call blocks, and raises OSError unless the archive has answered in full.
 """
 
+import secrets
 from collections.abc import Iterable
 
 from convoy.broker.archive import files
@@ -18,7 +19,7 @@ from convoy.objects.store import Store
 _PREFIX = "cluster-"
 _README, _TOMBSTONES = "README", "deleted"
 _OLD_OWNER, _GIVEN = "owner", "given-to-"
-_README_TEXT = b"One Convoy cluster's results. Its brokers write here only while this file exists.\n"
+_README_TEXT = "One Convoy cluster's results. Its brokers write here only while this file exists.\n{}\n"
 
 
 class NotInitialised(OSError):
@@ -29,11 +30,6 @@ class NotInitialised(OSError):
             "it has no folder for this cluster. If it is not mounted, mount it. If it is new, or the brokers "
             "were just upgraded, run `convoy archive init`"
         )
-
-
-def rows_tombstone(batch: str) -> str:
-    """The tombstone of a batch's expired rows. That of a deleted run or batch is simply its id."""
-    return f"{batch}.rows"
 
 
 def clusters_in(store: Store) -> list[str]:
@@ -53,13 +49,17 @@ class Shelf:
         self.cluster = cluster
         self.folder = _PREFIX + cluster
 
-    def init(self) -> None:
-        """For operators and fleets. A broker cannot tell a new archive from a missing mount."""
-        self.store.put(f"{self.folder}/{_README}", _README_TEXT)
+    def init(self) -> bool:
+        """True if it is new. Brokers never call it: they cannot tell a new archive from a missing mount."""
+        if is_new := self.store.get(f"{self.folder}/{_README}") is None:
+            self.store.put(f"{self.folder}/{_README}", _README_TEXT.format(secrets.token_hex(8)).encode())
+        return is_new
 
-    def require_init(self) -> None:
-        if self.store.get(f"{self.folder}/{_README}") is None:
+    def require_init(self) -> bytes:
+        """Gives the README, whose random last line shows when other storage appears under the same path."""
+        if (readme := self.store.get(f"{self.folder}/{_README}")) is None:
             raise NotInitialised
+        return readme
 
     def get(self, batch: str, file: str) -> bytes | None:
         """Intact if any copy is. None if it is absent or still arriving, and empty if it is damaged."""
@@ -101,6 +101,10 @@ class Shelf:
         for each in tombstones:
             self.store.put(f"{self.folder}/{_TOMBSTONES}/{each}", b"")
 
+    def remove(self, batch: str, own: list[str], old: list[str]) -> None:
+        """For `pruning` alone."""
+        self.store.delete([*(f"{self.folder}/{batch}/{f}" for f in own), *(f"{batch}/{f}" for f in old)])
+
     def _names(self, folder: str) -> set[str]:
         return {entry.key.removeprefix(f"{folder}/") for entry in self.store.list(folder)}
 
@@ -116,5 +120,11 @@ class Shelf:
         """The clusters that the old batches were given to: one at most, unless two operators raced."""
         return {name.removeprefix(_GIVEN) for name in self._names(_OLD_OWNER) if name.startswith(_GIVEN)}
 
-    def inherit(self) -> None:
-        self.store.put(f"{_OLD_OWNER}/{_GIVEN}{self.cluster}", b"")
+    def inherit(self) -> int:
+        """Gives the old batches to this cluster, unless another has them. Says how many there are."""
+        self.require_init()
+        if (old := self.old_batches()) and not self.heirs():
+            self.store.put(f"{_OLD_OWNER}/{_GIVEN}{self.cluster}", b"")
+        if others := self.heirs() - {self.cluster}:
+            raise OSError(f"its older batches were given to cluster {min(others)}, which can be done once")
+        return len(old)

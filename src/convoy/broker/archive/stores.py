@@ -1,15 +1,13 @@
 """A broker's archives, as its tasks may use them: nothing blocks, and only intact files come back."""
 
-import hashlib
 import logging
-import re
+import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from operator import methodcaller
 from typing import Any, TypeVar
 
-from convoy.broker.archive import files, marks
+from convoy.broker.archive.shelf import Shelf
 from convoy.broker.base.tasks import Future, Signal, Tasks
 from convoy.errors import Unavailable
 from convoy.objects.store import Store
@@ -23,8 +21,8 @@ _CALL_S = 70.0  # a little more than S3's own limit
 _CALLS = 16  # on one archive at once; one that hangs keeps its thread
 _HEAD_START_S = 1.0  # of an archive, before the next is asked for the same file
 _ROLL_CALL_S = 5.0  # an archive that takes longer, and three times as long as it last did, is passed over
-_RESERVE, _RESERVE_BYTES = "reserve", 2 << 20
-_GROWN_RESERVE = re.compile(r"reserve-of-(\d+)")  # an empty file, which outlasts the use of the reserve
+SURVEY_S = 2.0
+_REST_S = 20.0  # of a broker that could not write, if others can
 
 
 class Missing(Unavailable):
@@ -43,13 +41,26 @@ class Stores:
 
     def __init__(self, tasks: Tasks) -> None:
         self.all: Mapping[str, Store] = {}  # by location. The shell sets it.
+        self.cluster = ""  # its id. The shell sets it.
+        self.ready: dict[str, bytes] = {}  # those that take files, by the last `survey`, each with its README
+        self.trouble = ""  # with the others
         self.suspects: dict[str, set[str]] = {}  # by batch: the files that some archive did not have intact
         self._tasks = tasks
         self._calls = Counter[str]()
         self._call_ended = Signal(tasks)
         self._preferred = ""
-        self._roll_calls: dict[str, tuple[Future[set[str] | Unavailable], float]] = {}  # with its deadline
+        self._roll_calls: dict[str, tuple[Future[bytes | Unavailable], float]] = {}  # with its deadline
         self._roll_call_s: dict[str, float] = {}  # how long each archive last took
+        self._failed_s = -math.inf  # the last write that did
+
+    @property
+    def reach(self) -> tuple[int, int, bool]:
+        """The greater, the fitter this broker is for the work. A batch must reach every archive."""
+        return len(self.ready), len(self.all), self._tasks.now_s > self._failed_s + _REST_S
+
+    def require_all(self) -> None:
+        if self.ready.keys() != self.all.keys():
+            raise Unavailable(self.trouble or "the archives have yet to answer")
 
     async def offload(self, work: Callable[[], T]) -> T:
         outcome: T | Exception = await self.in_thread(work)
@@ -57,14 +68,14 @@ class Stores:
             raise outcome
         return outcome
 
-    async def _call(self, name: str, work: Callable[[Store], T]) -> T:
+    async def _call(self, name: str, work: Callable[[Shelf], T]) -> T:
         def ended() -> None:
             self._calls[name] -= 1
             self._call_ended.fire()
 
         if await self._call_ended.until(lambda: self._calls[name] < _CALLS, _CALL_S):
             self._calls[name] += 1
-            call: Future[T | Exception] = self.in_thread(lambda: work(self.all[name]))
+            call: Future[T | Exception] = self.in_thread(lambda: work(Shelf(self.all[name], self.cluster)))
             call.when_done(ended)
             await self._tasks.within(call, _CALL_S)
             if call.done:
@@ -76,22 +87,15 @@ class Stores:
     async def _get(self, name: str, batch: str, file: str) -> bytes | None:
         """None if it is absent or may still be arriving, and no bytes if it is damaged."""
 
-        def get(store: Store) -> bytes | None:
-            data = store.get(f"{batch}/{file}")
-            if data is None or files.is_intact(file, data):
-                return data
-            return None if files.is_cut_short(data) else b""
-
         data = None
         try:
-            return (data := await self._call(name, get))
+            return (data := await self._call(name, lambda shelf: shelf.get(batch, file)))
         finally:
             if not data:
                 self.suspects.setdefault(batch, set()).add(file)
 
-    async def get(self, batch: str, file: str, names: Collection[str] | None = None) -> bytes:
-        """From whichever archive first gives it intact, of those named or of all."""
-        names = self.all if names is None else names
+    async def get(self, batch: str, file: str) -> bytes:
+        """From whichever archive first gives it intact."""
         found: Future[bytes] = Future()
         errors: list[Unavailable] = [] if self.all else [Unavailable(NO_ARCHIVE)]
         progress, asked = Signal(self._tasks), list[Future[None]]()
@@ -108,10 +112,10 @@ class Stores:
             except Unavailable as error:
                 errors.append(error)
 
-        for name in sorted(names, key=lambda name: name != self._preferred):
+        for name in sorted(self.all, key=lambda name: name != self._preferred):
             asked.append(self._tasks.spawn(ask(name)))
             asked[-1].when_done(progress.fire)
-            patience_s = _HEAD_START_S if len(asked) < len(names) else 2 * _CALL_S + 1
+            patience_s = _HEAD_START_S if len(asked) < len(self.all) else 2 * _CALL_S + 1
             await progress.until(lambda: found.done or all(each.done for each in asked), patience_s)
             if found.done:
                 return found.value
@@ -121,73 +125,54 @@ class Stores:
     async def has_intact(self, name: str, batch: str, file: str) -> bool:
         return bool(await self._get(name, batch, file))
 
-    async def put(
-        self, name: str, folder: str, file: str, data: bytes, may_use_reserve: bool = False
-    ) -> None:
-        put = methodcaller("put", f"{folder}/{file}", data)
+    async def _write(self, name: str, work: Callable[[Shelf], None]) -> None:
         try:
-            await self._call(name, put)
-        except Unavailable:  # each kind of storage has its own words for being full
-            if not may_use_reserve:
-                raise
-            await self.delete(name, marks.FOLDER, [_RESERVE])
-            await self._call(name, put)
+            await self._call(name, work)
+        except Unavailable:
+            self._failed_s = self._tasks.now_s
+            raise
 
-    async def keep_reserve(self, name: str, least_bytes: int = 0) -> None:
-        """Sets room aside for the files that deleting has to write first. No file system can compress it."""
-        listing = await self.listing(name, marks.FOLDER)
-        sizes = [_RESERVE_BYTES, *(int(m[1]) for file in listing if (m := _GROWN_RESERVE.fullmatch(file)))]
-        size_bytes = 2 * least_bytes if (grows := least_bytes > max(sizes)) else max(sizes)
-        if grows or _RESERVE not in listing:
-            data = await self.offload(lambda: hashlib.shake_128().digest(size_bytes))
-            await self.put(name, marks.FOLDER, _RESERVE, data)
-        if grows:
-            await self.put(name, marks.FOLDER, f"reserve-of-{size_bytes}", b"")
+    async def put(self, name: str, batch: str, file: str, data: bytes) -> None:
+        await self._write(name, lambda shelf: shelf.put(batch, file, data))
 
-    async def mend(self, name: str, batch: str, file: str, sources: Collection[str]) -> None:
+    async def mend(self, name: str, batch: str, file: str) -> None:
         """A copy that cannot be read is written anew, like one that is wrong."""
         with suppress(Unavailable):
             if await self.has_intact(name, batch, file):
                 return
-        await self.put(name, batch, file, await self.get(batch, file, sources), may_use_reserve=True)
+        await self.put(name, batch, file, await self.get(batch, file))
         if not await self.has_intact(name, batch, file):
             raise Unavailable(f"{name} does not give {batch}/{file} back as it was written")
 
-    async def listing(self, name: str, folder: str) -> set[str]:
-        return await self._call(name, lambda store: {entry.name for entry in store.list(folder)})
+    async def listing(self, name: str, batch: str) -> set[str]:
+        return await self._call(name, lambda shelf: shelf.listing(batch))
 
-    async def folders(self, name: str) -> Collection[str]:
-        return await self._call(name, lambda store: store.folders())
+    async def tombstones(self, name: str) -> set[str]:
+        return await self._call(name, Shelf.tombstones)
 
-    async def roll_call(self) -> tuple[dict[str, set[str]], list[str]]:
-        """The listing of its marks from each archive that answers, and what is wrong with the others.
+    async def add_tombstones(self, name: str, tombstones: Sequence[str]) -> None:
+        await self._write(name, lambda shelf: shelf.add_tombstones(tombstones))
 
-        One that hangs is waited for once, and not at every call.
-        """
+    async def survey(self) -> None:
+        """Call it every SURVEY_S. An archive that hangs is waited for once, and not at every call."""
 
-        async def ask(name: str) -> set[str] | Unavailable:
+        async def ask(name: str) -> bytes | Unavailable:
             try:
-                listing = await self.listing(name, marks.FOLDER)
+                readme = await self._call(name, Shelf.require_init)
             except Unavailable as error:
                 return error
             self._roll_call_s[name] = tasks.now_s - began_s
-            return listing
+            return readme
 
         tasks, began_s = self._tasks, self._tasks.now_s
         for name in self.all:
             if name not in self._roll_calls or self._roll_calls[name][0].done:
                 patience_s = max(_ROLL_CALL_S, 3 * self._roll_call_s.get(name, 0.0))
                 self._roll_calls[name] = tasks.spawn(ask(name)), began_s + patience_s
-        listings, troubles = {}, [] if self.all else [NO_ARCHIVE]
+        ready, troubles = {}, []
         for name, (call, deadline_s) in list(self._roll_calls.items()):
-            if isinstance(answer := await tasks.within(call, deadline_s - tasks.now_s), set):
-                listings[name] = answer
+            if isinstance(answer := await tasks.within(call, deadline_s - tasks.now_s), bytes):
+                ready[name] = answer
             else:
                 troubles.append(str(answer or f"{name} does not answer"))
-        return listings, troubles
-
-    async def delete(self, name: str, folder: str, doomed: Iterable[str]) -> None:
-        """Indexes go first, so that none is left that names a missing file."""
-        ordered = sorted(doomed, key=lambda file: (files.kind_of(file) != "index", file))
-        if ordered:
-            await self._call(name, methodcaller("delete", [f"{folder}/{file}" for file in ordered]))
+        self.ready, self.trouble = ready, "; ".join(troubles)

@@ -1,7 +1,7 @@
 """Which batches there are, and on which brokers their logs belong. It is part of the directory."""
 
 import heapq
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from itertools import islice
 from typing import Literal
 
@@ -13,7 +13,6 @@ from convoy.broker.directory.batches import Batch, Slot
 from convoy.broker.directory.entries import (
     Admitted,
     Archived,
-    ArchiveRead,
     BrokerAdded,
     BrokerLeaving,
     BrokerRemoved,
@@ -61,10 +60,7 @@ class BatchRecords:
         self.rows_days: float | None = None
         self.kept: dict[str, Act] = {}  # by batch
         self.seals: dict[str, Archived] = {}  # of the archived batches
-        self.unread: set[str] = set()  # batches from before an override, of which the archive may know more
-        self.may_lack_batches = False  # which the archive has
-        self.before_override: set[str] = set()  # the batches that may be older than those
-        self._unread_since = 0  # a version
+        self.tombstones: set[str] = set()  # what is deleted or expired, as the archives name it
         self.is_retention_suspended = False
         self.running_time = RunningTime()
         self.cancellations: dict[str, dict[int | None, Act]] = {}  # by batch and run; None for all its runs
@@ -93,10 +89,6 @@ class BatchRecords:
         found = sorted((self.batches[each] for each in self._taken_in), key=lambda b: (b.submitted_at, b.id))
         return list(heapq.merge(found, own, key=lambda batch: batch.submitted_at))
 
-    def undeleted(self, batch: str) -> Batch:
-        """With its details, even if all its runs seem deleted."""
-        return self._inferred[batch][0] if batch in self._inferred else self.batches[batch]
-
     def fate(self, run: str) -> Fate:
         batch_id, index = batches.split(run)
         batch = self.batches.get(batch_id)
@@ -115,8 +107,8 @@ class BatchRecords:
         """Their indexes, in a batch that has others left."""
         return self._deleted.get(batch, set())
 
-    def seemingly_deleted(self, batch: str) -> set[int]:
-        """The indexes of runs whose logs were dropped for a reason that a restore has erased."""
+    def _seemingly_deleted(self, batch: str) -> set[int]:
+        """Runs whose logs an override of 0.6.0 found dropped. They may be archived, so are not pruned."""
         return self._inferred[batch][1] if batch in self._inferred else set()
 
     def stage(self, log: str) -> Stage:
@@ -217,13 +209,17 @@ class BatchRecords:
         batch, last = entry.batch, self.seals.get(entry.batch)
         if entry.replaces != (last and last.index):
             return
-        if entry.was_found and self.seemingly_deleted(batch):
+        if entry.was_found and self._seemingly_deleted(batch):
             whole, found = self._inferred.pop(batch)
             self._deleted[batch] = self._deleted.get(batch, set(range(whole.runs))) - found
             self.batches[batch] = whole
             self.backlogs.pop(batch, None)
         if self.fate(batch) == "committed" and not self._spares(batch, entry.rows_days, self.rows_days):
             self.seals[batch] = entry
+            if entry.has_rows or entry.was_found:
+                self.tombstones.discard(batches.rows_tombstone(batch))
+            else:
+                self.tombstones.add(batches.rows_tombstone(batch))
             if entry.was_found:  # its runs may have come further than the directory has seen
                 self.backlogs.pop(batch, None)
                 self.pauses.pop(batch, None)
@@ -237,32 +233,26 @@ class BatchRecords:
             self.seals[batch.id] = entry.seal
             self._by_key.setdefault((batch.customer, batch.key), batch.id)
             self._taken_in.add(batch.id)
-            self.before_override.add(batch.id)
             if entry.kept:
                 self.kept[batch.id] = entry.kept
 
-    def _await_archive(self, version: int) -> None:
-        self.unread, self.may_lack_batches, self._unread_since = set(self.batches), True, version
-        self.before_override = set(self.batches)
-
-    def _note_read(self, entry: ArchiveRead) -> None:
-        if entry.version >= self._unread_since:
-            self.unread, self.may_lack_batches = self.unread_but_for(entry.left)
-
-    def unread_but_for(self, left: Collection[str]) -> tuple[set[str], bool]:
-        """What `unread` and `may_lack_batches` become once all other batches have been read."""
-        lacks = self.may_lack_batches and any(batch not in self.batches for batch in left)
-        return self.unread.intersection(left), lacks
-
     def _delete(self, entry: Deleted) -> None:
-        batch = self.batches.get(entry.batch)
-        if batch is None:
+        if (batch := self.batches.get(entry.batch)) is None:
             return
+        self._drop_runs(batch, entry)
+        if entry.is_inferred:
+            return
+        if not (self.batches[batch.id].packed or self._seemingly_deleted(batch.id)):
+            self.tombstones.add(batch.id)
+        elif entry.index is not None:
+            self.tombstones.add(batches.run_id(batch.id, entry.index))
+
+    def _drop_runs(self, batch: Batch, entry: Deleted) -> None:
         named = set(range(batch.runs)) if entry.index is None else {entry.index}
-        if entry.act and (batch.packed or named & self.seemingly_deleted(batch.id)):
+        if entry.act and (batch.packed or named & self._seemingly_deleted(batch.id)):
             self.deletions.setdefault(batch.id, {}).setdefault(entry.index, entry.act)
         if not entry.is_inferred:
-            self.seemingly_deleted(batch.id).difference_update(named)
+            self._seemingly_deleted(batch.id).difference_update(named)
         if not batch.packed:
             return
         if entry.is_inferred:
@@ -277,7 +267,7 @@ class BatchRecords:
             del self._deleted[batch.id]
             self.backlogs.pop(batch.id, None)
             self.pauses.pop(batch.id, None)
-            if not self.seemingly_deleted(batch.id):
+            if not self._seemingly_deleted(batch.id):
                 self.kept.pop(batch.id, None)
             self.seals.pop(batch.id, None)
             self.running_time.forget(batch.id)

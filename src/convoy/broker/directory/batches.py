@@ -127,6 +127,11 @@ def run_id(batch: str, index: int) -> str:
     return f"{batch}-{index + 1}"
 
 
+def rows_tombstone(batch: str) -> str:
+    """Names a batch's expired rows in an archive. The tombstone of a deleted run or batch is its id."""
+    return f"{batch}.rows"
+
+
 def split(name: str) -> tuple[str, int | None]:
     """The batch and the run's index in it, from the id of either. The batch is "" if this is no id."""
     found = _ID.fullmatch(name)

@@ -12,13 +12,7 @@ from convoy.broker.base.replica_placement import majority
 from convoy.broker.base.tasks import Future, Signal, Tasks
 from convoy.broker.directory.entries import (
     AnyEntry,
-    Archived,
-    Booted,
-    Deleted,
     Effect,
-    Kept,
-    Retention,
-    Vouched,
 )
 from convoy.broker.directory.state import Directory
 from convoy.errors import Refused, Unavailable
@@ -60,8 +54,6 @@ class DirectoryLog:
     ) -> None:
         self.epoch: int | None = None  # while this broker is the directory's master
         self.brokers_position = START  # of the entry that last changed the brokers
-        self.results_position = START  # of the last one that bears on what the archives must hold
-        self.vouched_position = START
         self._directory = directory
         self._logs = logs
         self._peers = peers
@@ -82,10 +74,6 @@ class DirectoryLog:
                 entry = _decode(record.data)
                 if effect := self._directory.apply(record.index, entry):
                     effects.append(effect)
-                if isinstance(effect, Archived | Deleted | Kept | Retention | Booted):
-                    self.results_position = record.epoch, record.index
-                elif isinstance(effect, Vouched):
-                    self.vouched_position = record.epoch, record.index
                 if self._directory.brokers_version == record.index:
                     self.brokers_position = record.epoch, record.index
         if self._directory.version != before:

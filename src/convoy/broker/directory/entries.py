@@ -124,7 +124,7 @@ class Deleted(Entry, frozen=True):
     index: int | None  # None: all its runs
     act: Act | None = None
     retention_days: float | None = None  # if that is why: the entry is void under another setting
-    is_inferred: bool = False  # after a restore, from a dropped log. A seal that is found undoes it.
+    is_inferred: bool = False  # up to 0.6.0: guessed from a dropped log. A seal that was found undoes it.
 
 
 class Kept(Entry, frozen=True):
@@ -143,11 +143,11 @@ class Archived(Entry, frozen=True):
     has_rows: bool
     replaces: str | None  # the index of its last seal; the entry is void after any other
     rows_days: float | None = None  # if that is why rows are gone: the entry is void under another setting
-    was_found: bool = False  # in the archive, after a restore. That is no reason to remove any rows.
+    was_found: bool = False  # up to 0.6.0: in the archive, after a restore. That is no reason to remove rows.
 
 
 class TakenIn(Entry, frozen=True):
-    """An archived batch that the directory lacks, as it was restored from before the batch's submission."""
+    """Up to 0.6.0: an archived batch that the directory lacked, as it was restored from an older backup."""
 
     batch: Batch
     seal: Archived
@@ -155,16 +155,11 @@ class TakenIn(Entry, frozen=True):
 
 
 class ArchiveRead(Entry, frozen=True):
-    """What an override may have made the brokers forget has been fetched from the archive."""
-
-    version: int  # of the directory when the reading began; it says nothing about a later override
-    left: tuple[str, ...]  # the batches of which that is not yet so
+    """Written up to 0.6.0. It has no effect."""
 
 
 class Booted(Entry, frozen=True):
-    """These brokers are the real ones, and no clones. See `upkeep.boots`."""
-
-    boots: dict[str, str]  # by broker
+    """Written up to 0.6.0. It has no effect."""
 
 
 class Cancelled(Entry, frozen=True):

@@ -17,8 +17,6 @@ from convoy.broker.directory.entries import (
     Adopted,
     AnyEntry,
     Archived,
-    ArchiveRead,
-    Booted,
     BrokerAdded,
     BrokerLeaving,
     BrokerRemoved,
@@ -78,7 +76,6 @@ class Directory(BatchRecords):
         self.epoch = 0  # of that entry
         self._clear_batches(self.founders)
         self._vouched_version = 0
-        self.boots: dict[str, str] = {}  # by broker
         self.identities = Identities()
         self.suppliers = SupplierRecords(self.identities, lambda: (self.epoch, self.version))
         self.keys = KeyRecords()
@@ -136,10 +133,6 @@ class Directory(BatchRecords):
                 self._seal(entry)
             case TakenIn():
                 self._take_in(entry)
-            case ArchiveRead():
-                self._note_read(entry)
-            case Booted():
-                self.boots.update(entry.boots)
             case Seated():
                 entry.change.apply(self.seats)
             case Retention():

@@ -171,7 +171,6 @@ class Surveyor:
             return [run for run in asked if self._directory.log_fate(run) == "committed"]
 
         started_s, latest = self._tasks.now_s, _Round([], 0)
-        # After a restore, an archive may have a fuller end than the one that was seen.
         known = (run for run in runs if run in self._final and not self._directory.seal_of(run))
         found.update((run, self._final[run]) for run in known)
         runs = _cut_to_page(runs, found)

@@ -12,12 +12,12 @@ _READ_BACK_S = 80.0
 async def read_back(cluster: Cluster, question: ReadBack) -> str:
     stores = cluster.archive.stores
     try:
-        for name in (each for each in stores.all if each not in question.skipped):
+        for name in stores.all:
             if not await stores.has_intact(name, question.batch, question.file):
                 return f"it finds a new file missing or damaged in {name}, which all must share"
     except Unavailable as error:
         return str(error)
-    return "" if stores.all.keys() - question.skipped else NO_ARCHIVE
+    return "" if stores.all else NO_ARCHIVE
 
 
 async def have_read_back(cluster: Cluster, question: ReadBack) -> None:

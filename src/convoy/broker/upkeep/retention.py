@@ -13,7 +13,6 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.entries import Counted, Deleted
 from convoy.broker.runs.status import Surveyor
-from convoy.broker.upkeep.ownership import Ownership
 from convoy.wire.messages.peers import ReadStopwatch, Stopwatch
 from convoy.wire.messages.requests import Act
 from convoy.wire.messages.status import ENDED
@@ -37,11 +36,10 @@ class _Lap(NamedTuple):
 class Retention:
     """Call `review` every EXPIRE_S. Only the directory's master does anything."""
 
-    def __init__(self, cluster: Cluster, surveyor: Surveyor, ownership: Ownership) -> None:
+    def __init__(self, cluster: Cluster, surveyor: Surveyor) -> None:
         self._cluster = cluster
         self._directory = cluster.directory
         self._surveyor = surveyor
-        self._ownership = ownership
         self._lap: _Lap | None = None
 
     async def review(self) -> None:
@@ -50,8 +48,6 @@ class Retention:
         await self._count(epoch)
         directory = self._directory
         due = [batch for batch in directory.batches.values() if self._is_due(batch, directory.retention_days)]
-        if due and self._cluster.archive.stores.all and not (await self._ownership.survey()).owned:
-            return  # these brokers may be from a backup, which lacks a `keep` or a later setting
         for batch in due:
             ended_unix_s = await self.ended_unix_s(batch)
             if self._is_due(batch, directory.retention_days, ended_unix_s):  # which may have changed
@@ -67,12 +63,7 @@ class Retention:
     def _is_due(self, batch: Batch, days: float | None, ended_unix_s: float = 0.0) -> bool:
         """By the running time, and by the date."""
         cluster, directory = self._cluster, self._directory
-        if (
-            days is None
-            or batch.id in directory.kept
-            or self._ownership.access.is_contested
-            or not directory.retention_in_force
-        ):
+        if days is None or batch.id in directory.kept or not directory.retention_in_force:
             return False
         held_s = self._directory.running_time.held_s(batch.id)
         return min(held_s, cluster.unix_s() - max(batch.submitted_at, ended_unix_s)) >= days * _DAY_S

@@ -1,10 +1,8 @@
 """Writes a batch's files, each of which most machines must read back from the archives."""
 
-import hashlib
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Container, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable
 from contextlib import suppress
-from itertools import groupby
 from typing import Any
 
 from msgspec import msgpack, structs
@@ -20,7 +18,6 @@ from convoy.broker.runs.reading import ask_replicas
 from convoy.broker.runs.status import Surveyor
 from convoy.broker.runs.table_store import TableStore
 from convoy.broker.runs.verdicts import Verdicts
-from convoy.broker.upkeep.ownership import Access
 from convoy.broker.upkeep.reading_back import have_read_back
 from convoy.errors import Refused, Unavailable
 from convoy.master.runlog import ExchangeRecord
@@ -38,47 +35,30 @@ _RUNS_AT_ONCE = 16
 _STATUSES_AT_ONCE = 512
 _PAGE_BYTES = 1 << 20
 _PARTS_OF_A_RUN: tuple[Part, ...] = "status", "job", "rows", "figures"
+_PARTS_THAT_STAY: tuple[Part, ...] = "status", "job", "table"
 
 
-def number_of(run: str) -> int:
-    return int(run.rpartition("-")[2])
-
-
-def deleted_numbers(cluster: Cluster, batch: str) -> set[int]:
-    """Without the runs that only seem deleted, perhaps because an archive was not mounted."""
-    directory = cluster.directory
-    record = directory.batches.get(batch)
-    gone = set(range(record.runs)) if record and not record.packed else directory.deleted_runs(batch)
-    return {index + 1 for index in gone - directory.seemingly_deleted(batch)}
-
-
-def new_index(cluster: Cluster, batch: Batch, ended_at: float, access: Access) -> Index:
-    """Brokers that may be clones record no deletion, as the real ones would repeat it."""
+def new_index(cluster: Cluster, batch: Batch, ended_at: float) -> Index:
     return Index(
         batch=batch.id,
         customer=batch.customer,
         ended_at=ended_at,
         without=sorted(index + 1 for index in cluster.directory.deleted_runs(batch.id)),
-        deleted=sorted(deleted_numbers(cluster, batch.id)) if access.owned else [],
-        cluster=cluster.archive.cluster_id,
+        cluster=cluster.archive.stores.cluster,
         record=msgpack.encode(batch),
-        is_unclaimed=not access.owned,
     )
 
 
 class _Writer:
     """Gathers members into pieces, and adds those to an index. Each part's keys must come in order."""
 
-    def __init__(self, cluster: Cluster, index: Index, names: Sequence[str], frees_room: bool) -> None:
-        """`names` are the archives to write to."""
+    def __init__(self, cluster: Cluster, index: Index) -> None:
         self._cluster = cluster
+        self._stores = cluster.archive.stores
         self._index = index
-        self._names = names
-        self._frees_room = frees_room
         self._open: dict[str, tuple[Members, int]] = {}  # by part, with their size
         self._writing = deque[tuple[str, Awaitable[Piece]]]()
-        self._shared_bytes: list[int] = []  # of each piece that several runs share
-        self._rewritten_bytes = 0
+        self._written: set[str] = set()
 
     async def add(self, part: Part, key: Key, data: bytes) -> None:
         members, size_bytes = self._open.pop(part, ({}, 0))
@@ -89,36 +69,16 @@ class _Writer:
         members[key] = data
         self._open[part] = members, size_bytes + len(data) + _MEMBER_BYTES
 
-    async def _pack(self, part: str, members: Members) -> tuple[Piece, bytes]:
-        file, data = await self._cluster.archive.stores.offload(lambda: files.pack(part, members))
-        return Piece(file, min(members), max(members)), data
-
     async def _write(self, part: str, members: Members) -> Piece:
-        piece, data = await self._pack(part, members)
-        await self._store(piece.file, data)
-        self._shared_bytes += [len(data)] * (len(piece.numbers) > 1)
-        return piece
-
-    @property
-    def may_rewrite(self) -> bool:
-        """One index takes one rewritten piece, or PIECE_BYTES of them, so that the reserve is enough."""
-        return self._rewritten_bytes <= PIECE_BYTES
-
-    async def rewrite(self, part: str, members: Members) -> Piece | None:
-        """None if it must wait for a later index."""
-        piece, data = await self._pack(part, members)
-        is_first, self._rewritten_bytes = not self._rewritten_bytes, self._rewritten_bytes + len(data)
-        if not (is_first or self.may_rewrite):
-            return None
-        await self._store(piece.file, data)
-        return piece
+        file, data = await self._stores.offload(lambda: files.pack(part, members))
+        await self._store(file, data)
+        return Piece(file, min(members), max(members))
 
     async def _store(self, file: str, data: bytes) -> None:
-        stores, batch = self._cluster.archive.stores, self._index.batch
-        for name in self._names:
-            await stores.put(name, batch, file, data, may_use_reserve=self._frees_room)
-        skipped = tuple(name for name in stores.all if name not in self._names)
-        await have_read_back(self._cluster, ReadBack(batch, file, skipped))
+        for name in self._stores.all:
+            await self._stores.put(name, self._index.batch, file, data)
+        await have_read_back(self._cluster, ReadBack(self._index.batch, file))
+        self._written.add(file)
 
     async def _begin(self, part: str, members: Members) -> None:
         await self._settle(_PIECES_AT_ONCE - 1)
@@ -130,20 +90,16 @@ class _Writer:
             piece = await writing
             self._index.pieces.setdefault(part, []).append(piece)
 
-    async def finish(self, old: Index | None = None) -> str:
-        """Gives the index's file. The pieces that it shares with the `old` one are not checked."""
+    async def finish(self) -> str:
+        """Gives the index's file, which is written last."""
         for part, (members, _) in self._open.items():
             await self._begin(part, members)
         await self._settle(0)
-        stores, batch = self._cluster.archive.stores, self._index.batch
+        stores, batch = self._stores, self._index.batch
         file, data = await stores.offload(lambda: files.pack_index(self._index))
-        step_bytes = max([min(sum(self._shared_bytes), PIECE_BYTES), *self._shared_bytes])
-        for name in self._names if step_bytes and not self._frees_room else ():
-            await stores.keep_reserve(name, step_bytes + 3 * len(data))  # `unpurged` can double an index
         await self._store(file, data)
-        written = self._index.files() - (old.files() if old else set())
-        for name in self._names:
-            for vanished in sorted(written - await stores.listing(name, batch)):
+        for name in stores.all:  # a mount may have gone and come meanwhile
+            for vanished in sorted(self._written - await stores.listing(name, batch)):
                 await self._store(vanished, await stores.get(batch, vanished))
         return file
 
@@ -157,87 +113,18 @@ class Sealer:
         self._tables = tables
         self._verdicts = verdicts
 
-    async def gather(
-        self, batch: Batch, index: Index, taken: Mapping[int, Index], logged_exchanges: Container[int] = ()
-    ) -> str:
-        """Into every archive. Each run comes from its log, unless it is `taken` from an earlier index.
-
-        The taken runs in `logged_exchanges` still get their log's exchange.
-        """
-        archive, tasks = self._cluster.archive, self._cluster.tasks
-        for name in archive.stores.all:
-            await archive.stores.keep_reserve(name)
-        writer = _Writer(self._cluster, index, list(archive.stores.all), frees_room=False)
-        sources = list({id(each): each for each in taken.values()}.values())
+    async def gather(self, batch: Batch, index: Index) -> str:
+        """From the logs of a batch that has ended."""
+        writer, tasks = _Writer(self._cluster, index), self._cluster.tasks
         for number in range(batch.tables):
             with suppress(Refused):  # its loss was accepted
-                await writer.add(
-                    "table", (batch.runs + 1 + number, 0), await self._table(batch, number, sources)
-                )
+                table = msgpack.encode(await self._tables.numbers(batch.id, number))
+                await writer.add("table", (batch.runs + 1 + number, 0), table)
         numbers = sorted(set(range(1, batch.runs + 1)).difference(index.without))
-        for are_taken, group in groupby(numbers, taken.__contains__):
-            if are_taken:
-                for number in group:
-                    await self._copy_run(writer, index, taken[number], number, number in logged_exchanges)
-                continue
-            async for some in self._ends([f"{batch.id}-{number}" for number in group]):
-                for status, start in [(status, tasks.begin(self._start_of(status))) for status in some]:
-                    await self._add_run(writer, status, *await start)
-        if index.rowless == numbers:
-            index.has_rows, index.rowless = False, []
+        async for some in self._ends([f"{batch.id}-{number}" for number in numbers]):
+            for status, start in [(status, tasks.begin(self._start_of(status))) for status in some]:
+                await self._add_run(writer, status, *await start)
         return await writer.finish()
-
-    async def _table(self, batch: Batch, number: int, sources: list[Index]) -> bytes:
-        """Raises Refused only if no copy can come back."""
-        absence = None
-        for source in sources:
-            try:
-                members = self._cluster.archive.members(source, "table", batch.runs + 1 + number)
-                if found := [data async for _, data in members]:
-                    return found[0]
-            except Spoilt:
-                continue
-            except Missing as error:
-                absence = error
-        try:
-            return msgpack.encode(await self._tables.numbers(batch.id, number))
-        except Refused as refusal:
-            raise absence or refusal from None
-
-    async def _copy_run(
-        self, writer: _Writer, index: Index, source: Index, number: int, has_logged_exchange: bool
-    ) -> None:
-        for part in _PARTS_OF_A_RUN:
-            async for key, data in self._cluster.archive.members(source, part, number):
-                await writer.add(part, key, data)
-                if part == "figures":
-                    index.rowless.append(number)
-        if has_logged_exchange:
-            for place, data in (await self._exchange(f"{source.batch}-{number}")).items():
-                await writer.add("exchange", (number, place), data)
-            return
-        with suppress(Spoilt):  # only a supplier's replay needs it
-            async for key, data in self._cluster.archive.members(source, "exchange", number):
-                await writer.add("exchange", key, data)
-
-    async def is_as_logged(self, source: Index, number: int) -> bool:
-        """Whether an archived run has the job and the rows of its ended log. Their blocks may differ."""
-        archive, run = self._cluster.archive, f"{source.batch}-{number}"
-        archived, logged, step = hashlib.sha256(), hashlib.sha256(), 0
-        try:
-            jobs = [data async for _, data in archive.members(source, "job", number)]
-            async for _, block in archive.members(source, "rows", number):
-                archived.update(blocks.unpack(block).rows)
-                await self._cluster.tasks.pause()
-        except Missing:
-            return False
-        while (page := await self._ask(ReadRows(run, step, _PAGE_BYTES), Rows)).blocks:
-            for block in page.blocks:
-                logged.update(blocks.unpack(block).rows)
-                await self._cluster.tasks.pause()
-            step = page.next_step
-        has_same_rows = step > 0 and archived.digest() == logged.digest()
-        return has_same_rows and jobs == [await self._ask(ReadJob(run, True), bytes)]
 
     async def _ends(self, runs: list[str]) -> AsyncIterator[list[RunStatus]]:
         """A few at a time."""
@@ -283,7 +170,7 @@ class Sealer:
         exchange: dict[int, bytes],
         page: list[bytes],
     ) -> None:
-        number, step = number_of(status.id), 0
+        number, step = int(status.id.rpartition("-")[2]), 0
         end_step = 0 if status.served_step is None else status.served_step + 1
         if status.state == "cancelled" and (act := self._cluster.directory.cancellation(status.id)):
             status = structs.replace(status, cancelled_by=act.by, cancelled_at=act.at)
@@ -300,48 +187,17 @@ class Sealer:
         if step < end_step:
             raise Unavailable(f"the log of {status.id} gave {step:,} rows, and its status has {end_step:,}")
 
-    async def reduce(self, index: Index, old: Index, names: Sequence[str]) -> str:
-        """Into all these archives or, failing that, into any one. The others keep the old files meanwhile."""
-        try:
-            return await self._reduce(structs.replace(index, pieces={}, unpurged=[]), old, names)
-        except Unavailable:
-            for name in names if len(names) > 1 else ():
-                with suppress(Unavailable):
-                    return await self.reduce(index, old, [name])
-            raise
-
-    async def _reduce(self, index: Index, old: Index, names: Sequence[str]) -> str:
-        """Pieces that lose nothing stay as they are. A batch that loses its rows gets its figures."""
-        writer, without = _Writer(self._cluster, index, names, frees_room=True), set(index.without)
-        deleted, expires = without.difference(old.without), old.has_rows and not index.has_rows
-        index.rowless = [] if expires else sorted(set(old.rowless) - without)
-        for part, pieces in old.pieces.items():
-            for piece in () if expires and part in ("exchange", "rows", "figures") else pieces:
-                if without.issuperset(piece.numbers):
-                    continue
-                if piece.file in old.unpurged or not deleted.isdisjoint(piece.numbers):
-                    left = await self._left_of(old.batch, piece, without) if writer.may_rewrite else None
-                    if left == {}:
-                        continue
-                    if left and (purged := await writer.rewrite(part, left)):
-                        piece = purged
-                    else:
-                        index.unpurged.append(piece.file)
-                index.pieces.setdefault(part, []).append(piece)
-        if expires:
-            numbers = [n for piece in old.pieces.get("status", ()) for n in piece.numbers if n not in without]
-            for first in range(0, len(numbers), _RUNS_AT_ONCE):
-                some, tasks = numbers[first : first + _RUNS_AT_ONCE], self._cluster.tasks
-                for number, figures in [(n, tasks.begin(self._figures(old, n))) for n in some]:
-                    await writer.add("figures", (number, 0), msgpack.encode(await figures))
-        return await writer.finish(old)
-
-    async def _left_of(self, batch: str, piece: Piece, without: set[int]) -> Members | None:
-        try:
-            members: Members = await self._cluster.archive.load(batch, piece.file)
-        except Unavailable:  # other runs need it, and a sound copy may yet turn up
-            return None
-        return {key: data for key, data in members.items() if key[0] not in without}
+    async def expire(self, index: Index, old: Index) -> str:
+        """Adds the runs' figures, in an index that shares the `old` one's pieces but for those of rows."""
+        writer, tasks = _Writer(self._cluster, index), self._cluster.tasks
+        index.has_rows, index.without = False, sorted(without := {*index.without, *old.without})
+        index.pieces = {part: old.pieces[part] for part in _PARTS_THAT_STAY if part in old.pieces}
+        numbers = [n for piece in old.pieces.get("status", ()) for n in piece.numbers if n not in without]
+        for first in range(0, len(numbers), _RUNS_AT_ONCE):
+            some = numbers[first : first + _RUNS_AT_ONCE]
+            for number, figures in [(n, tasks.begin(self._figures(old, n))) for n in some]:
+                await writer.add("figures", (number, 0), msgpack.encode(await figures))
+        return await writer.finish()
 
     async def _figures(self, old: Index, number: int) -> Judgement | None:
         """A run whose files are damaged in every archive has none, and holds up no other.

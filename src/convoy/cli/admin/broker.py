@@ -289,17 +289,6 @@ def retention(
 
 
 @app.command()
-def claim_archive(
-    accept_loss: Annotated[
-        bool, typer.Option("--accept-loss", help="Go on with an empty archive, as it is new or lost.")
-    ] = False,
-    profile: Profile = None,
-) -> None:
-    """Let these brokers, and no others, change the archive. Never do this to a restore that is on trial."""
-    _order(profile, admin.ClaimArchive(accept_loss))
-
-
-@app.command()
 def share(
     company: Annotated[str | None, typer.Argument(help="A customer.")] = None,
     weight: Annotated[float | None, typer.Argument(help="Against 1 for each of the others.")] = None,

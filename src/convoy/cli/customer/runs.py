@@ -19,7 +19,7 @@ from convoy.client.reports.report import Report
 from convoy.client.reports.verdict import RunReport
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.messages.requests import Submitted, Unlisted
-from convoy.wire.messages.status import ENDED, MAY_HAVE_ENDED, RunStatus
+from convoy.wire.messages.status import ENDED, RunStatus
 
 BatchId = Annotated[str, typer.Argument(metavar="BATCH", help="Its id.")]
 NotMine = Annotated[bool, typer.Option("--not-mine", help="Even if a colleague submitted it.")]
@@ -236,8 +236,7 @@ def cancel(
     else:
         say(f"{target}: {headline(runs)}")
     if archived := sum(run.awaits_archive for run in runs):
-        ended = "may have ended" if any(MAY_HAVE_ENDED in run.notes for run in runs) else "had ended"
-        say(f"{count(archived, 'run')} {ended} already; the archive cannot be read now", err=True)
+        say(f"{count(archived, 'run')} had ended already; the archive cannot be read now", err=True)
     if left := sum(run.state not in ENDED and not run.awaits_archive for run in runs):
         say(f"{count(left, 'run')} will be cancelled once enough brokers are back", err=True)
         raise typer.Exit(1)

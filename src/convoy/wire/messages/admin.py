@@ -5,6 +5,8 @@ from msgspec import Struct, field
 from convoy.wire.messages.requests import Change, CustomerReply, CustomerRequest, Reply, Request
 from convoy.wire.trust.identity import InvitedRole
 
+OPERATORS_COMPANY = "convoy"
+
 
 class AddBroker(Change):
     """Reply: Done. A known broker keeps what is left out."""
@@ -58,10 +60,17 @@ class SetRetention(Change):
     rows_days: float | None = None  # an archived batch loses its rows sooner
 
 
-class ClaimArchive(Change):
-    """Make this cluster the one that may change its archives. Reply: Done."""
+class GetArchives(Request):
+    """Also for a viewer of OPERATORS_COMPANY. Reply: Archives."""
 
-    accept_loss: bool = False  # even if they are all empty
+
+class Archives(Reply):
+    """What `convoy archive` goes by."""
+
+    cluster: str  # its id
+    places: list[dict[str, str]]  # as in broker.toml, but without keys
+    batches: list[str]  # all that there have been
+    tombstones: list[str]  # what is deleted or expired
 
 
 class SetShare(Change):
@@ -155,7 +164,7 @@ class SetMetricsToken(Change):
 
 OperatorRequest = (
     AddBroker | RemoveBroker | Vouch | GiveUp | SetRetention | Invite | Withdraw | GetMembers | Revoke
-    | SetMetricsToken | SetSites | RetireSite | SetShare | ClaimArchive
+    | SetMetricsToken | SetSites | RetireSite | SetShare | GetArchives
 )  # fmt: skip
 AnyRequest = CustomerRequest | OperatorRequest
-AnyReply = CustomerReply | Members
+AnyReply = CustomerReply | Members | Archives

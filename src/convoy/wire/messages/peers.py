@@ -51,10 +51,7 @@ class Beat(Part):
     has_archive: bool = False
     archive_trouble: str = ""  # with one of the batches that fall to it
     trips_ms: dict[str, int] = {}  # its round trip to each supplier, if it has a site
-    home: str = ""
-    boot: str = ""  # stands for those, and for that machine's last start
-    began_empty: bool = False  # this process found no data
-    archive_handicap: int = 0  # see `upkeep.ownership`
+    archive_reach: tuple[int, int, bool] = (0, 0, True)  # see `Stores.reach`
     directory_master: str | None = None
     heard_counts: dict[str, int] = {}  # of each supplier's hosts
 
@@ -246,7 +243,6 @@ class ReadBack(Part):
 
     batch: str
     file: str
-    skipped: tuple[str, ...] = ()  # archives that need not have it
 
 
 class ReadArchived(Part):

@@ -192,7 +192,6 @@ class RunIds(Reply):
     """The runs that a target stands for."""
 
     ids: list[str]
-    edition: str = ""  # changes when an archive may have given ended runs other ends
 
 
 class GetBatches(Request):

@@ -7,7 +7,6 @@ from msgspec import Struct
 State = Literal["queued", "running", "stalled", "finished", "failed", "cancelled"]
 ENDED: frozenset[State] = frozenset({"finished", "failed", "cancelled"})
 THE_ARCHIVE = "the archive"  # in `waiting_for`
-MAY_HAVE_ENDED = "It may have ended before the brokers were restored. They have yet to read the archive."
 # Stored end records have only this note to tell it by, so its words must stay.
 UNSETTLED = "The initial values did not settle; the run went on from the last reading."
 PAUSED = "has paused its batch"  # in a note, after who did
@@ -164,7 +163,7 @@ class RunStatus(Struct):
 
     @property
     def awaits_archive(self) -> bool:
-        """Whether it has ended or MAY_HAVE_ENDED, but only its archive knows how, and cannot be read now."""
+        """Whether it has ended, but only its archive knows how, and cannot be read now."""
         return self.is_out_of_reach and self.waiting_for == [THE_ARCHIVE]
 
     @property

@@ -1,0 +1,169 @@
+"""Brokers only add to an archive. Prune removes just what its own running cluster has given up."""
+
+import pytest
+from sim.archive.world import ArchivingCluster
+from support import toys
+from support.archives import archived, await_archiving, damage, expire_rows, has_traces, trouble
+from support.front import CUSTOMER, OPERATOR, batch_of, ring
+from support.restores import cut, reboot
+
+from convoy.broker.archive import contents, pruning
+from convoy.broker.directory.entries import Deleted
+from convoy.wire.messages import admin
+from convoy.wire.messages import requests as rq
+from convoy.wire.messages.verdicts import Judgement
+from convoy.wire.trust.identity import Identity
+
+ROWS = toys.lockstep(ring())
+
+
+def test_a_deleted_batch_is_unreadable_at_once_gets_a_tombstone_and_goes_only_by_a_prune():
+    cluster = ArchivingCluster(archives=2)
+    gone, left = archived(cluster, [ring()]), archived(cluster, [ring()])
+    before = cluster.stores[0].files()
+    cluster.demand(rq.Delete(batch := batch_of(gone)))
+    assert "was deleted" in cluster.refusal(rq.GetRows(gone[0]))
+    cluster.run(60)
+    assert all(shelf.tombstones() == {batch} for shelf in cluster.shelves())
+    assert [each.deleted for each in cluster.prune(dry_run=True)] == [[batch]] * 2
+    assert all(store.files() == before for store in cluster.stores)
+    assert [each.deleted for each in cluster.prune()] == [[batch]] * 2
+    assert not any(store.of(batch) for store in cluster.stores) and cluster.rows(left[0]) == ROWS
+    assert cluster.prune() == [pruning.Pruned()] * 2
+
+
+def test_deleting_a_run_rewrites_and_removes_nothing_that_its_batch_needs():  # bugs 3423 and 4060
+    cluster = ArchivingCluster(archives=2)
+    first, second, third = archived(cluster, [ring()] * 3)
+    before = cluster.stores[0].files()
+    assert "with its batch's" in cluster.demand(rq.Delete(second)).text
+    reboot(cluster, cluster.live())
+    cluster.run(60)
+    cluster.prune()
+    assert all(store.files() == before for store in cluster.stores)
+    assert cluster.rows(first) == cluster.rows(third) == ROWS and cluster.refusal(rq.GetRows(second))
+    assert [*contents.read(cluster.shelves()).batches[batch_of([first])].statuses] == [1, 3]
+    for run in first, third:
+        cluster.demand(rq.Delete(run))
+    cluster.prune()
+    assert not any(store.files() for store in cluster.stores)
+
+
+def test_a_clone_removes_nothing_and_its_tombstones_are_named_but_not_believed():  # bug 2842
+    cluster = ArchivingCluster()
+    runs = archived(cluster, [ring()])
+    cluster.run(5)
+    clone, before = cluster.clone(), cluster.stores[0].files()
+    clone.demand(rq.Delete(batch := batch_of(runs)))
+    clone.run(30)
+    assert cluster.prune() == [pruning.Pruned(unknown=[f"deleted/{batch}"])]
+    reboot(cluster, cluster.live())
+    cluster.run(30)
+    assert cluster.stores[0].files() == before and cluster.rows(runs[0]) == ROWS
+
+
+def test_what_a_clone_archives_never_replaces_the_real_end_of_a_run():  # bug 3571
+    cluster = ArchivingCluster()
+    cut(cluster, cluster.hosts)
+    runs = cluster.submit([ring()])
+    cluster.run(3)
+    clone = cluster.clone()
+    clone.demand(rq.Cancel(runs[0]))
+    await_archiving(clone)
+    cut(cluster, cluster.hosts, False)
+    cluster.finish(runs)
+    await_archiving(cluster)
+    cluster.prune()
+    assert sum("/index-" in key for key in cluster.stores[0].objects) == 2
+    assert cluster.rows(runs[0]) == ROWS
+    assert contents.read(cluster.shelves()).batches[batch_of(runs)].statuses[1].state == "finished"
+
+
+def test_another_clusters_batch_of_the_same_id_is_not_touched():
+    ours, theirs = ArchivingCluster(), ArchivingCluster(archives=0, id="theirs")
+    runs, [store] = archived(ours, [ring()]), ours.stores
+    theirs.use(ours.archives, init=True)
+    store.objects |= (copies := {key.replace("ours", "theirs"): data for key, data in store.files().items()})
+    ours.demand(rq.Delete(batch_of(runs)))
+    ours.prune()
+    assert store.files() == copies and [*contents.read(theirs.shelves()).batches] == [batch_of(runs)]
+
+
+def test_prune_leaves_files_that_it_does_not_know_and_a_batch_that_only_seems_deleted():
+    cluster = ArchivingCluster()
+    (gone, seeming), [store] = (batch_of(archived(cluster, [ring(1)])) for _ in range(2)), cluster.stores
+    broker = cluster["b1"].broker.cluster
+    broker.tasks.spawn(broker.directory_log.propose(Deleted(seeming, None, is_inferred=True)))
+    cluster.demand(rq.Delete(gone))
+    strange = {f"cluster-ours/{gone}/notes.txt": b"mine", "cluster-ours/b0123456789/rows.zip": b""}
+    store.objects |= strange | {f"cluster-ours/{gone}/1234.draft": b""}
+    left = store.of(seeming) | strange
+    assert cluster.prune()[0].unknown == ["b0123456789"] and store.files() == left
+
+
+@pytest.mark.parametrize("fault", ["down", "unmounted", "stops"])
+def test_a_prune_that_could_not_finish_says_so_and_the_next_one_does(fault):  # bug 3408
+    cluster = ArchivingCluster(archives=2)
+    [run], (bad, good) = archived(cluster, [ring()]), cluster.stores
+    cluster.demand(rq.Delete(run))
+    objects, bad.fault, bad.removals_left = bad.objects, fault, 1
+    if fault == "unmounted":
+        bad.objects = {}
+    failed, done = cluster.prune()
+    assert failed.error and not failed.deleted and not done.error and not has_traces(good, run)
+    bad.objects, bad.fault, bad.removals_left = objects, None, None
+    assert has_traces(bad, run) and cluster.prune()[0].deleted and not has_traces(bad, run)
+
+
+def test_a_deletion_does_not_wait_for_an_unanswered_read_back(monkeypatch):  # bug 3590
+    async def hang(cluster, _):
+        await cluster.tasks.sleep(1000)
+
+    monkeypatch.setattr("convoy.broker.upkeep.reading_back.read_back", hang)
+    cluster = ArchivingCluster()
+    cluster.finish(runs := cluster.submit([ring()]))
+    cluster.until(cluster.stores[0].files)
+    cluster.demand(rq.Delete(batch_of(runs)))
+    cluster.until(cluster.shelves()[0].tombstones, 3)
+    assert cluster.prune()[0].deleted and not cluster.stores[0].files()
+
+
+def test_a_dead_archive_holds_up_no_deletion_and_hides_no_run_from_restarted_brokers():  # bugs 2782 and 3570
+    cluster = ArchivingCluster(archives=2)
+    (gone, left), (dead, _) = archived(cluster, [ring()] * 2), cluster.stores
+    dead.fault = "down"
+    cluster.demand(rq.Delete(gone))
+    reboot(cluster, cluster.live())
+    cluster.run(15)
+    assert cluster.rows(left) == ROWS and cluster.shelves()[1].tombstones() == {gone}
+    assert cluster.finish(cluster.submit([ring(1)]))[0].state == "finished" and "archive-1" in trouble(
+        cluster
+    )
+    dead.fault = None
+    cluster.until(lambda: cluster.shelves()[0].tombstones() == {gone}, 10)
+
+
+def test_only_an_operator_or_the_timer_learns_what_to_prune():
+    cluster = ArchivingCluster()
+    for who in OPERATOR, Identity("viewer", admin.OPERATORS_COMPANY, "prune-a"):
+        assert cluster.demand(admin.GetArchives(), who=who).cluster == "ours"
+    for who in CUSTOMER, Identity("viewer", CUSTOMER.company, "prune-a"):
+        assert "only an operator" in cluster.refusal(admin.GetArchives(), who=who)
+
+
+def test_with_no_directory_an_archive_gives_owners_figures_and_what_is_lost_and_is_never_taken_for_empty():
+    cluster = ArchivingCluster(archives=2)
+    expired = batch_of(archived(cluster, [ring()]))
+    expire_rows(cluster, lambda case: Judgement(step_s=7.0))
+    cluster.demand(admin.SetRetention(None), who=OPERATOR)
+    whole, broken = (batch_of(archived(cluster, [ring()])) for _ in range(2))
+    for store in cluster.stores:
+        damage(store, "index", broken)
+    read = contents.read(shelves := cluster.shelves())
+    assert {id: each.seal.has_rows for id, each in read.batches.items()} == {expired: False, whole: True}
+    assert (read.unreadable, read.tombstones) == ([broken], {f"{expired}.rows"})
+    assert read.batches[whole].batch == cluster["b1"].broker.cluster.directory.batches[whole]
+    assert [key for key, _ in contents.members(shelves, read.batches[expired].index, "figures")] == [(1, 0)]
+    cluster.stores[1].objects = {}
+    with pytest.raises(OSError, match="no folder for this cluster"):
+        contents.read(shelves)
