@@ -56,6 +56,9 @@ By `experiments/own_surroundings.py`, against 43f5ffa3, three times each in turn
 
 The build after also had [units' own memory](own-memory.md), which has the starts and the images. The clock adds 8 bytes to a unit and one command to a start.
 
+On two `exported` vehicles of 2,000 steps, whose 16 OpenModelica models now live in runners there, `convoy reference` gave 43f5ffa3's digests. It took 4.8 to 4.9 s against 6.6 to 7.0 s, but 8.2 to 8.5 s of CPU against 5.4 to 5.8 s.
+Their platforms stayed the same, and a fleet gave those digests too, also for a run that 43f5ffa3 had begun.
+
 ## What is left
 
 - A model that checks its licence again during years of simulated time sees it end. Its owner must set `images = false`.
