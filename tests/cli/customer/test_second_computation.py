@@ -16,7 +16,7 @@ from convoy.scenario.resolve import resolver
 
 THREADS = "#include <pthread.h>\nstatic void *work(void *a) { return 0; }"
 THREAD = "pthread_t th; pthread_create(&th, 0, work, 0); pthread_join(th, 0);"  # which ends a runner
-IN_RUNNER = "((long)m >> 41 == 0 && (long)m >> 40)"  # by the address of its heap
+IN_RUNNER = "((long)m >> 41 == 1)"  # by the address of its heap
 
 
 def reference(lab, units, *options, **keys):
