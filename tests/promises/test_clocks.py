@@ -6,7 +6,7 @@ from datetime import datetime
 
 import pytest
 from msgspec.structs import replace
-from support.lab import U, Y
+from support.lab import U, Y, var
 
 from convoy.client.api import Client, load_scenarios
 from convoy.scenario.model.interface import DAY_S
@@ -46,6 +46,16 @@ def test_a_contained_unit_keeps_the_runs_clock_beside_an_open_one(lab):
     lab.up()
     run = lab.submit(lab.scenario("run", {"a": "contained", "b": "open"}, [("a.y", "b.u"), ("b.y", "a.u")]))
     assert lab.columns(run) == lab.reference("--date", date_of(lab, run))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 4000: its whole group starts again as open"
+)
+def test_also_beside_one_that_turns_out_open_only_in_the_run(lab):
+    lab.fmu("contained", [U, Y], top=TOP, step=STAMP)
+    late = "if (R[3] == 2 && m->s.k == 5) pipe((int[2]){0});"
+    lab.fmu("late", [U, Y, var("gain", 3, "parameter", 1)], step=late)
+    lab.run({"a": "contained", "b": ("late", "parameters.gain = 2")}, [("a.y", "b.u"), ("b.y", "a.u")])
 
 
 def test_the_reference_starts_again_with_a_model_that_turns_out_open(lab):
