@@ -59,7 +59,6 @@ UNSEEN = {
     ": _exit(0);"
     "int fd = epoll_create(1); R[2] += !epoll_wait(fd, &(struct epoll_event){0}, 1, ms); close(fd);",
 }
-OUTVOTED = pytest.mark.skip(reason="needs two copies from the start")
 
 
 @pytest.fixture
@@ -159,7 +158,6 @@ def test_nor_does_a_windows_model_learn_of_it(lab):
     assert rows_with_trouble(lab, "m", disk) == (list(range(10)), True)
 
 
-@OUTVOTED
 @pytest.mark.parametrize("hosts", [1, 2])
 def test_trouble_that_nothing_sees_is_outvoted(lab, filler, hosts):
     waits = f'int status = 0; ONCE status = system("{program(lab, WAITS)}"); R[2] += !status;'
@@ -250,7 +248,6 @@ def test_a_handler_that_runs_still_interrupts_a_wait(lab, filler, name):
     assert rows_with_trouble(lab, "m")[0] == list(range(10))
 
 
-@OUTVOTED
 def test_a_pause_changes_no_row_of_a_model_that_has_a_handler(lab, filler):
     # The pauses last until the wait ends, so one of them meets it.
     step = """signal(SIGTERM, _exit); int me = getpid(), ms = 0, other = 0, fd = epoll_create(1);
@@ -314,7 +311,6 @@ CUT = {
 }
 
 
-@OUTVOTED
 def test_a_transfer_that_a_pause_cuts_short_changes_no_row(lab):  # bug 2809
     for name, case in CUT.items():
         step = f'if (R[3] > 1) pauses = t == 5 && !unlink("{lab.folder}/trigger"), R[2] += {case};'
