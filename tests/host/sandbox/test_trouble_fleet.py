@@ -70,7 +70,7 @@ def filler(tmp_path):
 
 def rows_with_trouble(lab, name, disk=None):
     """Also whether the trouble came. `disk` is freed once the run waits for that."""
-    trigger = lab.write("trigger", "")
+    trigger = lab.write(f"trigger-{name}", "")
     if not lab.up_once:
         lab.up()
     run = lab.submit(lab.scenario("run", {"a": (name, "parameters = { gain = 2 }")}, step=1, stop=9))
@@ -80,9 +80,16 @@ def rows_with_trouble(lab, name, disk=None):
     return lab.columns(run)["a.y"], not trigger.exists()
 
 
+def assert_outvoted(lab, names):
+    triggers = [lab.write(f"trigger-{name}", "") for name in names]
+    found = lab.run({name: (name, "parameters = { gain = 2 }") for name in names}, step=1, stop=9)
+    assert {name: found[f"{name}.y"] for name in names} == {name: list(range(10)) for name in names}
+    assert not any(each.exists() for each in triggers)
+
+
 def build(lab, filler, name, step, disk):
     def filled_in(code):
-        code = code.replace("TRIGGER", str(lab.folder / "trigger")).replace("FILLER", str(filler))
+        code = code.replace("TRIGGER", str(lab.folder / f"trigger-{name}")).replace("FILLER", str(filler))
         return code.replace("DISK", str(disk))
 
     lab.fmu(
@@ -149,7 +156,7 @@ def test_nor_does_one_that_ends_the_model_by_sigbus(lab, filler):  # bug 4022
 def test_nor_does_a_windows_model_learn_of_it(lab):
     (disk := lab.folder / "disk").mkdir()
     step = f"""FILE *f = fopen("Z:{small_disk(disk)}/filler", "ab");
-        if (t == 5 && !remove("Z:{lab.folder}/trigger")) fwrite(calloc(65, 1 << 20), 65, 1 << 20, f);
+        if (t == 5 && !remove("Z:{lab.folder}/trigger-m")) fwrite(calloc(65, 1 << 20), 65, 1 << 20, f);
         fclose(f), f = fopen("Z:{disk}/x", "wb");
         fputs("1", f); R[2] += !fclose(f); remove("Z:{disk}/x");"""
     windows.fmu(lab, "m", [Y, GAIN], step=f"if (R[3] > 1) {{ {step} }}")
@@ -158,22 +165,20 @@ def test_nor_does_a_windows_model_learn_of_it(lab):
     assert rows_with_trouble(lab, "m", disk) == (list(range(10)), True)
 
 
-@pytest.mark.parametrize("hosts", [1, 2])
-def test_trouble_that_nothing_sees_is_outvoted(lab, filler, hosts):
+@pytest.mark.parametrize("policy", ["", "defaults.seats = 9"], ids=["copies in turn", "copies together"])
+def test_trouble_that_nothing_sees_is_outvoted(lab, filler, policy):
     waits = f'int status = 0; ONCE status = system("{program(lab, WAITS)}"); R[2] += !status;'
-    steps = UNSEEN | {"paused program": waits}
-    for number, step in enumerate(steps.values()):
-        build(lab, filler, f"m{number}", step, ".")
-    lab.up(hosts)
-    for number, name in enumerate(steps):
-        assert rows_with_trouble(lab, f"m{number}") == (list(range(10)), True), name
+    for name, step in (steps := UNSEEN | {"paused_program": waits}).items():
+        build(lab, filler, name, step, ".")
+    lab.up(hosts=2 if policy else 1, more=policy)
+    assert_outvoted(lab, steps)
 
 
 @pytest.mark.own_mounts
 def test_the_reference_names_a_disk_that_was_full_for_a_program(lab, filler):
     (disk := lab.folder / "disk").mkdir()
     build(lab, filler, "m", FILLS["program"], small_disk(disk))
-    lab.write("trigger", "")
+    lab.write("trigger-m", "")
     scenario = lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=9)
     done = lab.convoy("reference", scenario, "-o", "out.csv", "--once", "--shared-path", lab.folder)
     assert done.returncode and "this machine failed a call of a model: No space" in done.stderr
@@ -313,10 +318,9 @@ CUT = {
 
 def test_a_transfer_that_a_pause_cuts_short_changes_no_row(lab):  # bug 2809
     for name, case in CUT.items():
-        step = f'if (R[3] > 1) pauses = t == 5 && !unlink("{lab.folder}/trigger"), R[2] += {case};'
+        step = f'if (R[3] > 1) pauses = t == 5 && !unlink("{lab.folder}/trigger-{name}"), R[2] += {case};'
         lab.fmu(name, [Y, GAIN], top=TOP + TRANSFERS, step=step)
-    for name in CUT:
-        assert rows_with_trouble(lab, name) == (list(range(10)), True), name
+    assert_outvoted(lab, CUT)
 
 
 def test_pauses_in_every_copy_stall_no_model_that_lost_nothing_by_them(lab):
