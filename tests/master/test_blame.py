@@ -1,4 +1,4 @@
-"""A snapshot's rows are confirmed from step 0, and a host's own trouble fails no run."""
+"""A run is computed once from step 0 at least, and a host's own trouble fails no run."""
 
 import pytest
 from support import toys
@@ -17,7 +17,7 @@ def running(scenario=None, **settings):
     for name in SUPPLIERS:
         world.supplier(name, **settings)
     log = world.submit(scenario, scouts=False)
-    world.until(lambda: log.status().saved_step >= 300)
+    world.until(lambda: log.status().computed_step >= 300)
     return world, log, world.hosts[log.status().units["u1"].host], toys.lockstep(scenario)
 
 
@@ -32,7 +32,6 @@ def test_a_run_is_finished_only_once_a_copy_from_step_0_has_given_every_row(seat
     slow_down_replays(world)
     host.kill()
     world.until(lambda: log.status().recoveries)
-    assert log.status().recoveries[0].is_restore
     (heir,) = (h for h in world.hosts.values() if h.agent and h.config.supplier == "birch")
     from_zero = set()
     while not log.last(Kind.END):
@@ -73,13 +72,19 @@ def birch(world):
     return [host for host in world.hosts.values() if host.config.supplier == "birch"]
 
 
+def lose_both_copies(world, first_host):
+    first_host.kill()
+    for worker in [worker for host in birch(world) for worker in host.workers if worker.events]:
+        worker.events.ended(-9)
+
+
 @pytest.mark.parametrize("how", ["load", "error", "crash"])
 @pytest.mark.parametrize("exact_state", [False, True])
 def test_a_recovery_that_no_host_can_start_stalls_with_the_reason_and_keeps_trying(how, exact_state):
     world, log, host, rows = running(exact_state=exact_state)
     for each in birch(world):
         refuse_to_load(each, how)
-    host.kill()
+    lose_both_copies(world, host)
     world.run(10)
     for _ in range(300):
         world.run(1)
@@ -97,7 +102,7 @@ def test_a_sound_snapshot_is_not_blamed_for_what_befalls_a_copy_from_step_0_too(
     world, log, host, rows = running()
     for each in birch(world):
         refuse_to_load(each, "crash")
-    host.kill()
+    lose_both_copies(world, host)
     world.run(busy_s)
     for each in birch(world):
         del each.make_group
@@ -109,7 +114,7 @@ def test_a_recovery_tries_the_suppliers_other_hosts():
     world, log, host, rows = running(hosts=4)
     for each in [each for each in birch(world) if each is not host][:2]:
         refuse_to_load(each)
-    host.kill()
+    lose_both_copies(world, host)
     world.until(lambda: log.status().recoveries, limit_s=8)
     world.finish()
     assert log.rows() == rows

@@ -1,16 +1,18 @@
 """A replay that gives other rows is checked by another, whatever it was for, and is never forgotten."""
 
 import pytest
+from master.test_repeats import seconds
 from support import toys
 from support.stepping import World
 
-from convoy.master.runlog import confirmed_step
+from convoy.host.owner.config import Policy
+from convoy.master.runlog import saved_places
 from convoy.wire.formats.records import Kind
 
 SUPPLIERS = ["ash", "birch"]
 SCENARIO = toys.ring(SUPPLIERS, 1200)
 ROWS = toys.lockstep(SCENARIO)
-PURPOSES = ["move", "standby", "recovery"]
+PURPOSES = ["move", "second", "recovery"]
 
 
 def replaying(purpose, spoilt_replays):
@@ -24,50 +26,38 @@ def replaying(purpose, spoilt_replays):
     world.flaw = lambda what, step: step == 70 and len(spoilt) < spoilt_replays and not spoilt.append(step)
     if purpose == "move":
         home.agent.draining = True
-    elif purpose == "standby":
-        home.cut = True
-        home.hang_up()
     else:
-        home.kill()
+        for host in seconds(world) + [home] * (purpose == "recovery"):
+            host.workers[-1].events.ended(-9)
     while not spoilt:
         world.run(0.01)
-    if home.agent:  # so that nothing but the difference calls for another replay
-        home.cut = home.agent.draining = False
+    home.agent.draining = False
     return world, log
 
 
-@pytest.mark.parametrize("purpose", PURPOSES)
-def test_a_model_that_does_not_repeat_itself_fails_its_run(purpose):
+@pytest.mark.parametrize("takeover", [False, True])
+@pytest.mark.parametrize("purpose", ["second", "recovery"])
+def test_a_model_whose_replays_contradict_saved_rows_fails_its_run_and_the_rows_stay(purpose, takeover):
     world, log = replaying(purpose, spoilt_replays=1000)
-    world.finish()
-    assert log.status().error.startswith('Unit "u1" (birch/toy) does not repeat itself')
-    assert "at step 70." in log.status().error
-
-
-@pytest.mark.parametrize("purpose", PURPOSES)
-@pytest.mark.parametrize("end", ["failed", "cancelled", "finished"])
-def test_no_row_is_served_while_a_replay_disputes_it(purpose, end):  # bugs 20 and 2014
-    world, log = replaying(purpose, spoilt_replays=1 if end == "finished" else 1000)
-    while confirmed_step(log) is None:
-        assert not log.last(Kind.END)
-        world.run(0.001)
-    assert confirmed_step(log) == log.status().confirmed_step == 69
-    if end == "cancelled":
-        world.masters.cancel(log.job.id, world.now_s)
-    else:
+    if takeover:
+        world.until(lambda: saved_places(log).differences)
         world.fail_over()
     world.finish()
-    assert (log.status().state, confirmed_step(log)) == (end, None if end == "finished" else 69)
+    status = log.status()
+    assert (
+        status.error.startswith('Unit "u1" (birch/toy) does not repeat itself')
+        and "at step 70." in status.error
+    )
+    assert status.served_step == status.saved_step >= 600 and log.rows() == ROWS[: status.saved_step + 1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 20: rows are saved before they are compared"
-)
-def test_a_host_that_errs_for_a_moment_costs_only_time():
+@pytest.mark.parametrize("seats", [None, 1])
+@pytest.mark.parametrize("step", [1, 70, 1200])
+def test_a_host_that_errs_for_a_moment_costs_only_time(seats, step):  # bug 20
     world, spoilt = World(), []
     for name in SUPPLIERS:
-        world.supplier(name, hosts=3)
-    world.flaw = lambda what, step: step == 70 and not spoilt and not spoilt.append(step)
+        world.supplier(name, hosts=3, defaults=Policy(seats=seats))
+    world.flaw = lambda what, at: at == step and not spoilt and not spoilt.append(at)
     log = world.submit(SCENARIO, scouts=False)
     world.finish()
     assert (log.status().state, log.rows()) == ("finished", ROWS)
@@ -85,51 +75,34 @@ def test_one_wrong_replay_is_outvoted_logged_and_kept_in_the_runs_record(purpose
     assert f"{log.job.id}: u1: a replay on birch-" in caplog.text
 
 
-@pytest.mark.parametrize("failover", [False, True])
-def test_with_no_seat_to_spare_the_check_follows_the_last_step(failover):
-    world, log = replaying("move", spoilt_replays=1000)
-    for host in world.hosts.values():
-        host.seats = 0
-    world.until(lambda: log.status().saved_step == 1200)
-    if failover:
-        world.fail_over()
-    world.run(10)
-    assert not log.last(Kind.END) and "No further replay has checked that yet" in log.status().notes[-1]
-    for host in world.hosts.values():
-        host.seats = 1
-        host.hang_up()  # so that it offers the seat
-    world.finish()
-    assert "does not repeat itself" in log.status().error
-
-
-def test_a_wrong_fingerprint_counts_even_if_its_copy_is_lost_before_it_shows_the_rows(monkeypatch):
-    monkeypatch.setattr("convoy.master.copies.feeder._BULK_STEPS", 20)
-    world, log = replaying("move", spoilt_replays=1)
-    attaches = world.traffic["Attach"]
-    while world.traffic["Attach"] == attaches:
-        world.run(0.01)
-    home = log.status().units["u1"].host
-    (target,) = (h for h in world.hosts.values() if h.name[0] == "b" and h.name != home and h.agent.copies)
-    target.kill()
-    world.flaw = lambda what, step: step == 70
-    world.finish()
-    assert "does not repeat itself" in log.status().error
-
-
-def test_a_standby_from_a_snapshot_that_gives_other_rows_has_the_snapshot_judged(monkeypatch):
-    monkeypatch.setattr("convoy.master.copies.supervisor._STANDBY_FROM_S", 0.0)
-    world, restores = World(), []
+@pytest.mark.parametrize("hosts", [2, 3])
+@pytest.mark.parametrize("faulty", ["first", "second"])
+def test_a_host_that_always_errs_never_confirms_itself(hosts, faulty):
+    """With only two hosts nobody can tell which is right."""
+    world = World()
     for name in SUPPLIERS:
-        world.supplier(name)
+        world.supplier(name, hosts=hosts)
     log = world.submit(SCENARIO, scouts=False)
-    world.until(lambda: log.status().saved_step >= 600)
-    world.flaw = lambda what, step: what == "restore" and not restores.append(step)
-    home = world.hosts[log.status().units["u1"].host]
-    home.cut = True
-    home.hang_up()
-    world.until(lambda: restores)
-    world.run(0.2)
-    home.cut = False
+    world.until(lambda: log.status().saved_step >= 10)
+    host = world.hosts[log.status().units["u1"].host] if faulty == "first" else seconds(world)[0]
+    host.workers[0].stepper.group.flaw = flaw = lambda what, step: step == 200
+    host.make_group = lambda spec: toys.ToyGroup(spec, host.files, flaw)
     world.finish()
-    assert (log.status().state, log.status().recoveries, log.rows()) == ("finished", [], ROWS)
-    assert log.status().notes == ["u1: a snapshot proved unfaithful, so it recovers by replay."]
+    assert (log.status().state, log.rows()) == (("finished", ROWS) if hosts == 3 else ("failed", ROWS[:200]))
+
+
+def test_a_wrong_row_0_is_taken_back_with_the_exchange_that_gave_it(monkeypatch):
+    def start(group, start=toys.ToyGroup.start):
+        if not spoilt and group.spec.units[0].name == "u1":
+            spoilt.append(group)
+            group.toys[0].x += 1
+        return start(group)
+
+    world, spoilt = World(), []
+    monkeypatch.setattr(toys.ToyGroup, "start", start)
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=3)
+    log = world.submit(SCENARIO, scouts=False)
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", ROWS)
+    assert [mark for kind, mark, _ in log.records if kind == Kind.EXCHANGE] == [0, 1]

@@ -11,9 +11,7 @@ from support import toys
 from support.stepping import Host, World
 
 from convoy.master.copies.blame import Blame
-from convoy.master.copies.copy import Copy
-from convoy.master.copies.supervisor import CopySupervisor
-from convoy.master.runlog import confirmed_step, saved_places
+from convoy.master.runlog import saved_places
 from convoy.scenario.model.definition import Wire
 from convoy.wire.formats.records import Kind
 
@@ -24,13 +22,9 @@ RING = toys.ring(["ash", "birch"], 450)  # a replay takes under 10 s
 @pytest.fixture(autouse=True, params=["pure", "contained", "open"])
 def kind(request, monkeypatch):
     monkeypatch.setattr(Host, "has_images", request.param != "open")
+    monkeypatch.setattr(Host, "is_open", request.param == "open")
     monkeypatch.setattr(Host, "is_pure", request.param == "pure")
     return request.param
-
-
-@pytest.fixture
-def costly(monkeypatch):
-    """A toy's block seems to take 20 ms, however many steps it has. With this, none counts as cheap."""
 
 
 @pytest.fixture
@@ -116,8 +110,7 @@ def test_a_host_that_errs_for_a_moment_costs_only_time(monkeypatch, spared):  # 
 
 @pytest.mark.parametrize("has_faults", [False, True])
 @pytest.mark.parametrize("seed", range(12))
-def test_a_wrong_row_is_taken_back_from_all_that_read_it(monkeypatch, costly, seed, has_faults):
-    """Beside other faults it may be saved first. The run then fails, and serves only the rows before."""
+def test_a_wrong_row_is_taken_back_from_all_that_read_it(monkeypatch, seed, has_faults):
     world = World(seed)
     random = world.random
     for name in SUPPLIERS:
@@ -134,12 +127,7 @@ def test_a_wrong_row_is_taken_back_from_all_that_read_it(monkeypatch, costly, se
         world.run(random.uniform(0, 1.5))
         random.choice([world.fail_over, world.hosts[host].kill])()
     world.finish()
-    right = toys.lockstep(scenario)
-    if has_faults and log.status().state == "failed":
-        served = log.status().saved_step if (last := confirmed_step(log)) is None else last
-        assert log.rows()[: served + 1] == right[: served + 1]
-    else:
-        assert (log.status().state, log.rows()) == ("finished", right)
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
 
 
 @pytest.mark.parametrize("step", [200, 202])
@@ -154,7 +142,7 @@ def test_nothing_is_saved_while_a_differing_copy_is_asked_for_its_rows(monkeypat
 @pytest.mark.parametrize("takeover", [False, True])
 @pytest.mark.parametrize("stops", [False, True])
 def test_a_model_that_differs_in_an_unsaved_row_fails_at_that_step_unless_a_stop_comes_first(
-    costly, stops, takeover
+    stops, takeover
 ):  # bug 2720
     world, draws = World(), itertools.count(1)
     world.supplier("ash", round_trip_s=0.5)
@@ -166,7 +154,7 @@ def test_a_model_that_differs_in_an_unsaved_row_fails_at_that_step_unless_a_stop
     for host in world.hosts["birch-1"], world.hosts["birch-2"]:
         host.make_group = partial(toys.ToyGroup, files=host.files, flaw=lambda _, k: k == 300 and next(draws))
     log = world.submit(scenario, scouts=False)
-    while takeover and not any(each.verdict for each in saved_places(log).differences):
+    while takeover and not saved_places(log).differences and (not stops or log.status().computed_step < 50):
         assert not log.last(Kind.END)
         world.run(0.001)
     if takeover:
@@ -201,7 +189,7 @@ def test_a_second_copy_that_has_been_lost_before_still_stands_in(own_vaults, fau
     assert recovery.from_step > 1000 and log.rows() == toys.lockstep(scenario)
 
 
-def test_a_wrong_row_does_not_fail_the_unit_that_reads_it_in_the_same_step(monkeypatch, costly):  # bug 2724
+def test_a_wrong_row_does_not_fail_the_unit_that_reads_it_in_the_same_step(monkeypatch):  # bug 2724
     world, scenario = World(), replace(RING, connections=(Wire("u0.x", "u1.a", 0),))
     right = toys.lockstep(scenario)
 
@@ -260,7 +248,7 @@ def test_a_second_error_is_mended_once_the_first_has_been_computed_twice(monkeyp
     assert (log.status().state, log.rows()) == ("finished", toys.lockstep(RING))
 
 
-@pytest.mark.parametrize("kind", ["contained", "open"], indirect=True)
+@pytest.mark.parametrize("kind", ["open"], indirect=True)
 def test_the_deciding_replay_does_not_draw_the_second_copys_seed():  # bug 2727
     world = world_of(round_trip_s=0.002)
     world.flaw = lambda what, step: step == 3 and int(world.now_s)
@@ -274,10 +262,6 @@ def test_the_deciding_replay_does_not_draw_the_second_copys_seed():  # bug 2727
 def test_copies_that_met_one_outage_do_not_confirm_each_other(monkeypatch, end, dies):  # bugs 3221, 3228
     """Each copy that is made before the first failure bears the harm, as does each snapshot."""
     world, scenario = world_of(), toys.ring(["ash", "birch"], 1500)
-    if dies:  # the audit is too far behind to take over before the restored copy fails
-        take_over = CopySupervisor.take_over
-        monkeypatch.setattr(Copy, "yields_to_audit", False)
-        monkeypatch.setattr(CopySupervisor, "take_over", lambda *each: failed and take_over(*each))
 
     def make_group(host, spec):
         group = toys.ToyGroup(spec, host.files)
@@ -320,7 +304,7 @@ def test_a_restored_copy_that_became_the_second_gives_way_too(monkeypatch):  # b
     first, other = (world.submit(toys.ring(["ash", "birch"], 10**5, x0=700), scouts=False) for _ in "12")
     world.until(lambda: first.status().saved_step > 1000)
     kill_home(world, first).start()
-    world.until(lambda: first.status().moves and seconds(world))
+    world.until(lambda: first.status().recoveries and seconds(world))
     stalled_step = other.status().saved_step
     kill_home(world, other)
     world.until(lambda: other.status().saved_step > stalled_step + 200, limit_s=300)

@@ -17,7 +17,7 @@ def running(steps=400, **settings):
         world.supplier(name, **settings)
     scenario = toys.ring(SUPPLIERS, steps)
     log = world.submit(scenario, scouts=False)
-    world.until(lambda: log.status().saved_step >= steps // 2)
+    world.until(lambda: log.status().computed_step >= steps // 2)
     return world, log, world.hosts[log.status().units["u1"].host], toys.lockstep(scenario)
 
 
@@ -28,7 +28,7 @@ def test_only_a_dead_hosts_units_are_rebuilt(exact_state):
     world.finish()
     assert log.rows() == rows
     (recovery,) = log.status().recoveries
-    assert (recovery.unit, recovery.is_restore) == ("u1", exact_state)
+    assert (recovery.unit, recovery.stood_in) == ("u1", True)
     assert 200 <= recovery.to_step < 230 and recovery.seconds < 6
 
 
@@ -43,11 +43,12 @@ def test_the_master_and_a_host_may_die_together_and_the_heir_after_them():
 
 
 def test_an_emptied_vault_costs_only_a_replay():
-    world, log, host, rows = running()
+    (world, log, host, rows), steps = running(), []
     host.kill()
     world.vault.clear()
+    world.flaw = lambda what, step: bool(steps.append(step))
     world.finish()
-    assert (log.rows(), [each.from_step for each in log.status().recoveries]) == (rows, [0])
+    assert (log.rows(), steps.count(1)) == (rows, 1)
 
 
 def test_a_step_that_takes_longer_than_a_hosts_silence_may_is_no_death(monkeypatch):

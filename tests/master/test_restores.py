@@ -1,4 +1,4 @@
-"""No row that rests on an unconfirmed snapshot is saved, and a flawed snapshot costs only time."""
+"""Only a pure image ever gives a new row, so a flawed snapshot costs only time."""
 
 from functools import partial
 from itertools import count
@@ -7,10 +7,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 from support import toys
-from support.stepping import World
+from support.stepping import Host, World
 
+from convoy.master.copies.seconds import Seconds
 from convoy.master.exact.run import ExactRun
-from convoy.master.runlog import PlacesRecord, confirmed_step
+from convoy.master.runlog import confirmed_step
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages.status import RunStatus
 
@@ -33,13 +34,13 @@ class Story:
         self.scenario, scouts = SHAPES[shape]
         # So few that the run lasts long enough for snapshots, and that a restored copy meets this limit.
         self._patch("convoy.master.copies.feeder._CREDIT_STEPS", 12 if shape == "chain" else 30)
-        self.rows, self.misled = toys.lockstep(self.scenario), []
+        self.rows, self.misled, self.restores = toys.lockstep(self.scenario), [], []
         self._watch_inputs()
         for name in SUPPLIERS:
             self.world.supplier(name, **{"hosts": 3, "recovery_target_s": 0.1, **settings})
         self.birch = [host for host in self.world.hosts.values() if host.config.supplier == "birch"]
         self.log = self.world.submit(self.scenario, scouts=scouts)
-        self.world.until(lambda: self.log.status().saved_step >= 400)
+        self.world.until(lambda: self.log.status().computed_step >= 400)
         for host in self.world.hosts.values():
             host.successor_delay_s = 8.0
 
@@ -64,11 +65,11 @@ class Story:
 
         def restore(group, path, restore=toys.ToyGroup.restore):
             restore(group, path)
+            self.restores.append(group.step)
             group.flaw = lambda what, step: flawed and step == self.new_step
 
         self._patch(toys.ToyGroup, "restore", restore)
         self.world.until(lambda: self.log.status().recoveries)
-        assert self.log.status().recoveries[0].is_restore
         return host
 
     def finish(self):
@@ -94,31 +95,40 @@ def test_a_snapshot_that_goes_wrong_late_costs_only_time(monkeypatch, shape, sea
         story.world.fail_over()
     status = story.finish()
     assert not any("disagreed" in (loop.scouts_off or "") for loop in status.loops)
-    assert not story.misled
+    assert story.restores and not story.misled
     if not failovers:
         assert status.notes == ["u1: a snapshot proved unfaithful, so it recovers by replay."]
 
 
-def test_a_flawed_snapshot_misleads_no_unit_of_a_loop_with_scouts(monkeypatch):
-    story = Story(monkeypatch, "loop with scouts")
-    story.lose_host(flawed=True)
-    story.finish()
+@pytest.mark.parametrize("shape", SHAPES)
+def test_a_restored_survivor_misleads_no_unit_as_it_never_stands_in(monkeypatch, shape):
+    story = Story(monkeypatch, shape)
+    story.lose_host()
+    story.world.until(lambda: story.restores)
+    story.world.run(1)
+    (restored,) = (
+        w.stepper.group for h in story.birch for w in h.workers if w.events and w.stepper._restored_step
+    )
+    story.lose_host()
+    restored.flaw = lambda what, step: step == story.new_step
+    assert [each.stood_in for each in story.finish().recoveries] == [True, False]
     assert not story.misled
 
 
-def test_a_loop_waits_for_the_audit_and_says_so(monkeypatch):
-    story = Story(monkeypatch, "loop with scouts")
+def test_the_survivor_steps_on_while_its_partner_replays_and_status_says_so(monkeypatch):  # bug 113
+    story = Story(monkeypatch)
+    story.world.vault_is_down = True
+    monkeypatch.setattr(Host, "fetch", lambda host, *arguments: host.after(30, arguments[-1], None))
     story.lose_host()
     story.world.run(10)
     status = story.log.status()
-    assert status.saved_step < story.new_step
-    assert status.state == "running" and "waits for u1 (birch) to replay" in status.held_up
-    assert f"rows after step {story.new_step - 1} wait for a replay" in status.notes[1]
+    assert status.state == "running" and status.saved_step < story.new_step < status.computed_step - 100
+    assert "wait for their second computation: u1 (birch)" in status.notes[0]
     assert story.finish().notes == []
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-def test_a_run_that_is_cancelled_during_the_audit_keeps_every_saved_row(monkeypatch, shape):
+def test_a_run_that_is_cancelled_during_a_recovery_keeps_every_saved_row(monkeypatch, shape):
     story = Story(monkeypatch, shape)
     story.lose_host()
     story.world.run(5)
@@ -130,7 +140,7 @@ def test_a_run_that_is_cancelled_during_the_audit_keeps_every_saved_row(monkeypa
 
 
 @pytest.mark.parametrize("fault", ["takeover", "broken links"])
-def test_an_audit_is_not_begun_again(monkeypatch, fault):
+def test_a_restored_second_copy_is_not_begun_again(monkeypatch, fault):
     monkeypatch.setattr("convoy.master.placement.moves.is_due", lambda *_: False)  # they start copies too
     story = Story(monkeypatch, "loop with scouts")
     story.lose_host()
@@ -143,8 +153,7 @@ def test_an_audit_is_not_begun_again(monkeypatch, fault):
         for host in world.hosts.values():
             host.hang_up()
         world.run(3)
-    assert [move.from_step for move in story.finish().moves] == [0]
-    assert world.traffic["Start"] == starts + 2  # each group's second copy
+    assert story.finish().moves == [] and world.traffic["Start"] == starts
 
 
 def test_that_build_gets_no_more_snapshots_on_any_host_or_broker(monkeypatch):
@@ -164,14 +173,16 @@ def test_that_build_gets_no_more_snapshots_on_any_host_or_broker(monkeypatch):
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-def test_an_audit_that_its_host_spoils_is_outvoted_and_the_snapshot_keeps_its_name(monkeypatch, shape):
-    story, spoilt = Story(monkeypatch, shape), []
-    story.world.flaw = lambda what, step: step == story.new_step and not spoilt and not spoilt.append(step)
+def test_a_survivor_that_its_host_spoils_is_outvoted_and_the_snapshot_keeps_its_name(monkeypatch, shape):
+    story = Story(monkeypatch, shape)
     story.lose_host()
+    survivor = story.world.hosts[story.log.status().units["u1"].host].workers[0].stepper.group
+    wrong_step = survivor.step + 5
+    survivor.flaw = lambda what, step: what == "step" and step == wrong_step
     status = story.finish()
     (note,) = status.notes
-    assert f"at step {story.new_step}" in note and "the same rows as the first copy" in note
-    assert status.units["u1"].recovers_by == "snapshot"
+    assert f"at step {wrong_step}" in note and "taken back" in note
+    assert story.restores and status.units["u1"].recovers_by == "snapshot"
 
 
 @pytest.mark.parametrize("shape", SHAPES)
@@ -179,79 +190,60 @@ def test_three_rows_for_one_step_are_the_models_fault_and_none_is_saved(monkeypa
     story, offsets = Story(monkeypatch, shape), count(1)
 
     def drift(what, step):
-        return what == "step" and step == story.new_step and next(offsets)
+        return what == "step" and step == 600 and next(offsets)
 
     for host in story.birch:
         host.make_group = partial(toys.ToyGroup, files=host.files, flaw=drift)
+        for worker in host.workers:
+            worker.stepper.group.flaw = drift
     story.lose_host()
     story.world.finish()
     status = story.log.status()
     assert status.error.startswith('Unit "u1" (birch/toy) does not repeat itself')
-    assert f"at step {story.new_step}." in status.error and status.saved_step < story.new_step
+    assert "at step 600." in status.error and status.saved_step == 599
 
 
-@pytest.mark.parametrize("licences", [0, 1])
-def test_an_audit_that_crashes_is_believed_only_once_it_is_the_only_copy(monkeypatch, licences):
+def test_a_second_copy_that_crashes_beside_the_first_is_not_believed(monkeypatch):
     story = Story(monkeypatch, "loop with scouts")
 
     def take_licence(what, step):
         copies = [worker for each in story.birch for worker in each.workers if worker.events]
-        if what == "step" and step == story.new_step and len(copies) > licences:
+        if what == "step" and step == 500 and len(copies) > 1:
             raise toys.Crash(0, step, False)
         return False
 
     for host in story.birch:
         host.make_group = partial(toys.ToyGroup, files=host.files, flaw=take_licence)
+    monkeypatch.setattr(Host, "fetch", lambda host, *arguments: host.after(0.3, arguments[-1], None))
     story.lose_host()
-    if licences:
-        story.finish()
-    else:
-        story.world.finish()
-        assert (
-            f"crashed, and did so again when rebuilt, at step {story.new_step}." in story.log.status().error
-        )
-        assert story.log.rows() == story.rows[: story.new_step]
+    story.finish()
 
 
-def as_an_earlier_release_left_it(monkeypatch, flawed):
-    """It has saved a restored copy's rows, with the last confirmed step in its places, and has no audit."""
-    story, take = Story(monkeypatch), ExactRun.take
+@pytest.mark.parametrize("is_wrong", [False, True])
+def test_rows_that_an_earlier_release_saved_once_stay_saved_and_are_computed_again(monkeypatch, is_wrong):
     with monkeypatch.context() as patch:
-        patch.setattr(ExactRun, "take", lambda *arguments: take(*arguments[:-1], restored=False))
-        story.lose_host(flawed)
-        story.world.until(lambda: story.log.status().saved_step > story.new_step + 50)
-    places = msgspec.msgpack.decode(story.log.last(Kind.PLACES)[1])
-    del places["audits"], places["differences"]
-    story.log.records[story.log.saved :] = [
-        (Kind.PLACES, 0, msgspec.msgpack.encode(places | {"unconfirmed": {1: story.new_step - 1}}))
-    ]
-    story.log.saved += 1
-    story.world.fail_over()
-    return story
-
-
-@pytest.mark.parametrize("flawed", [False, True])
-@pytest.mark.parametrize("power_cut", [False, True])
-def test_unconfirmed_rows_that_an_earlier_release_saved_are_served_only_once_confirmed(
-    monkeypatch, flawed, power_cut
-):
-    story = as_an_earlier_release_left_it(monkeypatch, flawed)
-    world, log, last_sound = story.world, story.log, story.new_step - 1
-    saved_step = log.status().saved_step
-    for host in world.hosts.values() if power_cut else ():
-        host.kill()
+        patch.setattr(Seconds, "tick", lambda seconds: None)
+        patch.setattr(ExactRun, "agreed_step", property(lambda run: run.ready_step))
+        patch.setattr(World, "flaw", staticmethod(lambda what, step: is_wrong and step == 70))
+        story = Story(monkeypatch)
+        world, log = story.world, story.log
+        places = msgspec.msgpack.decode(log.last(Kind.PLACES)[1])
+        old = {"places": places["places"], "unconfirmed": {}, "repeated_groups": [], "audits": {}}
+        log.records[log.saved :] = [(Kind.PLACES, 0, msgspec.msgpack.encode(old))]
+        log.saved += 1
+        for host in world.hosts.values():
+            host.kill()
+    saved = log.rows()
+    world.fail_over()
+    for host in world.hosts.values():
+        host.successor_delay_s = 0.0
         host.start()
-    while (limit := confirmed_step(log)) is not None and not log.last(Kind.END):
-        assert log.status().saved_step == saved_step
-        assert log.rows()[: limit + 1] == story.rows[: limit + 1] and limit >= last_sound
-        world.run(0.1)
-    if not flawed:
+    if not is_wrong:
         story.finish()
-        assert msgspec.msgpack.decode(log.last(Kind.PLACES)[1], type=PlacesRecord).unconfirmed == {}
         return
-    status = log.status()
-    assert (status.state, status.saved_step, status.served_step) == ("failed", saved_step, last_sound)
-    assert "snapshot" in status.error and f"step {story.new_step}." in status.error
+    world.finish()
+    assert (log.status().state, log.rows()[: len(saved)]) == ("failed", saved)
+    assert "at step 70." in log.status().error and "saved, but may be wrong" in log.status().error
 
 
 def test_an_end_record_of_an_earlier_release_has_a_computed_step():

@@ -4,18 +4,22 @@ from functools import partial
 
 import pytest
 from master.test_early_copies import err_once
-from master.test_repeats import LONG, seconds, using_the_system, world_of
+from master.test_repeats import LONG, seconds, world_of
 from msgspec.structs import replace
 from support import toys
+from support.stepping import Host
 
 from convoy.scenario.model.definition import Unit
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2427: only a run's own copies yield")
+
+@pytest.fixture(autouse=True)
+def with_a_licence_server(monkeypatch):
+    monkeypatch.setattr(Host, "reaches_out", True)
 
 
-@pytest.mark.parametrize("exact_state", [False, pytest.param(True, marks=OPEN)])
-def test_an_early_copy_gives_up_its_licence_for_another_run(exact_state):
-    world = using_the_system(world_of(exact_state=exact_state))
+@pytest.mark.parametrize("exact_state", [False, True])
+def test_no_second_copy_holds_the_licence_that_another_run_needs(exact_state):  # bugs 242 and 2427
+    world = world_of(exact_state=exact_state)
 
     def make_group(usual, spec):
         def draw_licence(what, step):
@@ -30,7 +34,7 @@ def test_an_early_copy_gives_up_its_licence_for_another_run(exact_state):
     for host in world.hosts.values():
         host.make_group = partial(make_group, host.make_group)
     first = world.submit(LONG, scouts=False)
-    world.until(lambda: first.status().saved_step > 700)
+    world.until(lambda: first.status().computed_step > 700)
     other = replace(toys.ring(["birch"], 10), units={"other": Unit("birch/toy")}, connections=())
     log = world.submit(other, scouts=False)
     world.finish()
@@ -39,10 +43,10 @@ def test_an_early_copy_gives_up_its_licence_for_another_run(exact_state):
 
 def test_a_real_error_is_told_at_once_and_costs_no_other_run_its_check(monkeypatch):
     """Its copies fail just as those of the last test do."""
-    world = using_the_system(world_of(exact_state=True))
+    world = world_of(exact_state=True)
     takes = err_once(monkeypatch, 900, "u1")
     first = world.submit(LONG, scouts=False)
-    world.until(lambda: first.status().saved_step > 700)
+    world.until(lambda: first.status().computed_step > 700)
     units = {"other": Unit("birch/toy", parameters={"error_at": 5})}
     log = world.submit(replace(toys.ring(["birch"], 10), units=units, connections=()), scouts=False)
     world.until(lambda: log.status().error)

@@ -60,7 +60,7 @@ def test_random_faults_change_no_count(seed):
         assert (log.status().state, log.status().warnings) == ("finished", expected(scenario, 600))
 
 
-def test_a_restored_copys_own_warnings_do_not_count():
+def test_a_restored_copy_that_warns_otherwise_is_outvoted():
     world, scenario = world_of(), toys.ring(SUPPLIERS, 400)
     log = world.submit(scenario, scouts=False)
     world.until(lambda: log.status().saved_step >= 200)
@@ -68,7 +68,7 @@ def test_a_restored_copys_own_warnings_do_not_count():
     world.hosts[log.status().units["u1"].host].kill()
     world.finish()
     status = log.status()
-    assert status.recoveries[0].is_restore and status.warnings == expected(scenario, 400)
+    assert "a snapshot proved unfaithful" in status.notes[0] and status.warnings == expected(scenario, 400)
     assert (
         Warnings(status.units["u1"].warnings, status.units["u1"].first_warning_step) == status.warnings["u1"]
     )
@@ -112,3 +112,25 @@ def test_a_run_whose_two_computations_warn_differently_does_not_finish(monkeypat
     monkeypatch.setitem(globals(), "warns", lambda name, step: True)
     world.finish()
     assert log.status().state == "failed"
+
+
+@pytest.mark.parametrize("seats", [None, 1])
+@pytest.mark.parametrize("spared", [0, 1], ids=["the first copy", "the second copy"])
+def test_a_warning_that_only_one_copy_gives_is_not_counted(monkeypatch, spared, seats):  # bug 2285
+    def advance(group, *arguments, advance=toys.ToyGroup.advance):
+        first, (count, rows) = group.step + 1, advance(group, *arguments)
+        if group.spec.units[0].name == "u0" and first <= 70 < first + count and len(takes) <= spared:
+            takes.append(group)
+            group.warned = {0: 1 << 70 - first} if len(takes) > spared else {}
+        return count, rows
+
+    world, scenario, takes = World(), toys.ring(SUPPLIERS, 400), []
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=3, exact_state=False, seats=seats)
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.status().computed_step > 200)
+    world.fail_over()
+    world.finish()
+    assert (log.status().state, log.status().warnings) == ("finished", expected(scenario, 400))
+    assert "warned otherwise than before at step 70" in log.status().notes[0]

@@ -300,6 +300,8 @@ class Host:
 
 
 class World:
+    flaw = staticmethod(lambda what, step: False)
+
     def __init__(self, seed=0):
         self.random = Random(seed)
         self.now_s = 100.0
@@ -307,7 +309,6 @@ class World:
         self.hosts, self.logs, self.vault, self.traffic = {}, [], {}, Counter()
         self.seats = {}  # the directory's record
         self.vault_is_down = False
-        self.flaw = lambda what, step: False
         self.fail_over()
         self._tick()
 

@@ -276,7 +276,7 @@ class CopySupervisor:
         history.lost_at = history.lost_at or self._clock.unix_s
         reached = _reached_step(second) if second else -1
         was_declined = any(until_s > self._clock.now_s for until_s in history.shunned.values())
-        is_far_behind = (self._image_step(slot) - reached) * slot.step_cost_s >= _FAR_BEHIND_S
+        is_far_behind = max(self._image_step(slot) - reached, 0) * slot.step_cost_s > _FAR_BEHIND_S
         if successor and successor.stream.done >= reached:
             self._roster.promote(successor)
             if successor.stream.attached:

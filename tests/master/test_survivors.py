@@ -1,4 +1,4 @@
-"""A costly group's rebuild begins while its silent host still has time to come back."""
+"""After a death the second copy steps on, but a silent host first has time to come back."""
 
 from itertools import count
 
@@ -34,39 +34,38 @@ def cut(host):
     host.hang_up()
 
 
-def test_the_standby_has_caught_up_when_the_host_is_given_up(running):
+def test_the_survivor_steps_on_as_soon_as_the_host_is_given_up(running):
     world, log, home, heir = running
+    (survivor,) = heir.agent.copies
     home.kill()
-    assert world.until(lambda: heir.agent.copies) < DEAD_S / 2
-    (standby,) = heir.agent.copies
-    world.run(1)
+    world.run(DEAD_S / 2)
+    step = log.status().computed_step
     assert (log.status().units["u1"].host, log.status().recoveries) == (home.name, [])
-    world.until(lambda: log.status().recoveries, limit_s=DEAD_S)
-    assert ([each.unit for each in log.status().recoveries], list(heir.agent.copies)) == (["u1"], [standby])
+    world.until(lambda: log.status().computed_step > step, limit_s=DEAD_S / 2 + 0.5)
+    assert [each.unit for each in log.status().recoveries] == ["u1"] and survivor in heir.agent.copies
 
 
 def test_a_host_that_comes_back_keeps_its_copy(running):
     world, log, home, heir = running
-    copies = list(home.agent.copies)
+    copies = [*home.agent.copies, *heir.agent.copies]
     cut(home)
-    world.until(lambda: heir.agent.copies)
-    world.run(1)
+    world.run(DEAD_S - 1.5)
     home.cut = False
-    world.until(lambda: not heir.agent.copies, limit_s=2)
-    assert (list(home.agent.copies), log.status().recoveries) == (copies, [])
+    world.run(DEAD_S)
+    assert ([*home.agent.copies, *heir.agent.copies], log.status().recoveries) == (copies, [])
 
 
-def test_a_host_that_comes_back_empty_leaves_its_group_to_the_standby(running):
+def test_a_host_that_comes_back_empty_gets_the_new_second_copy(running):
     world, log, home, heir = running
-    home.kill()
-    world.until(lambda: heir.agent.copies)
     copies = list(heir.agent.copies)
+    home.kill()
+    world.run(1)
     home.start()
-    world.until(lambda: log.status().recoveries)
+    world.until(lambda: log.status().recoveries and home.agent.copies, limit_s=2)
     assert list(heir.agent.copies) == copies
 
 
-def test_a_supplier_that_is_cut_off_as_a_whole_gets_no_standby(running):
+def test_a_supplier_that_is_cut_off_as_a_whole_gets_no_new_copy(running):
     world, _, home, heir = running
     reservations = world.traffic["Reserve"]
     for host in home, heir:
@@ -75,15 +74,6 @@ def test_a_supplier_that_is_cut_off_as_a_whole_gets_no_standby(running):
     home.cut = heir.cut = False
     world.run(2 * DEAD_S)
     assert world.traffic["Reserve"] == reservations
-
-
-def test_a_host_that_declines_the_standby_is_asked_again_at_the_death(running):
-    world, log, home, heir = running
-    heir.seats = 0
-    home.kill()
-    world.until(lambda: world.traffic["Declined"])
-    heir.seats = None
-    world.until(lambda: log.status().recoveries, limit_s=DEAD_S)
 
 
 class SteadyWorker(Worker):
@@ -104,7 +94,7 @@ class SteadyWorker(Worker):
 @pytest.mark.parametrize("lost_step", [STEPS // 5, STEPS // 2])
 @pytest.mark.parametrize("seats", [None, 1, 9])
 @pytest.mark.parametrize("lost", ["host", "worker"])
-def test_a_loop_with_a_models_own_state_saves_again_as_soon_as_by_replay(monkeypatch, lost, seats, lost_step):
+def test_a_loop_with_a_models_own_state_goes_on_as_soon_as_by_replay(monkeypatch, lost, seats, lost_step):
     def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
         return advance(group, inputs, min(count, 4), *more)
 
@@ -117,12 +107,16 @@ def test_a_loop_with_a_models_own_state_saves_again_as_soon_as_by_replay(monkeyp
         for name in SUPPLIERS:
             world.supplier(name, exact_state=exact_state, defaults=Policy(seats=seats))
         log = world.submit(toys.ring(SUPPLIERS, STEPS), scouts=False)
-        world.until(lambda: log.status().saved_step >= lost_step)
+        world.until(lambda: log.status().computed_step >= lost_step)
         assert bool(world.vault) == exact_state
         home = world.hosts[log.status().units["u1"].host]
-        home.kill() if lost == "host" else home.workers[-1].events.ended(None)
+        home.kill() if lost == "host" else next(each for each in home.workers if each.events).events.ended(
+            None
+        )
         step = log.status().computed_step + 1
-        return world.until(lambda: log.status().saved_step > step)
+        return world.until(
+            lambda: getattr(log.status(), "computed_step" if seats == 1 else "saved_step") > step
+        )
 
     slack_s = 0.1 if seats == 1 else 0.3 if lost == "host" else 0.7  # a tick, or the time between two saves
     assert pause_s(exact_state=True) <= pause_s(exact_state=False) + slack_s
