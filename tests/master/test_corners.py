@@ -141,17 +141,20 @@ def test_a_group_that_has_taken_its_last_step_does_not_hold_up_a_drain():
     assert log.rows() == toys.lockstep(scenario)
 
 
-def test_the_rows_of_a_drained_group_are_checked_while_the_rest_of_its_loop_scouts(monkeypatch):
+def test_the_rows_of_a_drained_group_are_checked_while_the_rest_of_its_loop_scouts(
+    monkeypatch, one_copy_at_a_time
+):
     world = world_of()
     world.supplier("cedar")
     units = {"p": Unit("ash/toy"), "q": Unit("birch/toy"), "r": Unit("cedar/toy")}
     wires = Wire("p.x", "q.a"), Wire("q.x", "p.a"), Wire("q.x", "r.a"), Wire("r.x", "q.b")
     scenario = Scenario("toy", "toy.toml", 1.0, 40.0, units, wires)
     log = world.submit(scenario)
-    world.until(lambda: log.status().saved_step >= 0)
+    world.until(lambda: log.status().computed_step >= 0)
+    world.run(0.01)
     ahead, *lost = (host_of(world, log, unit) for unit in units)
     monkeypatch.setattr(log, "_save", lambda epoch, index: None)
-    world.until(lambda: log.records[-1][:2] in ((Kind.ROWS, 40), (Kind.DRAFT_ROWS, 40)))
+    world.until(lambda: world.masters._runs[log.job.id].exact.ready_step == 40)
     monkeypatch.undo()
     del log.records[log.saved :]
     for host in lost:
@@ -318,9 +321,7 @@ LOOP = Wire("d.x", "e.a", 30), Wire("e.x", "d.b", 30)
 
 @pytest.mark.parametrize("error_at", [1500, 1777])
 @pytest.mark.parametrize("wires", [CHAIN, LOOP], ids=["chain", "loop"])
-def test_a_takeover_beside_a_lost_producer_rebuilds_no_reader_that_ran_past_a_failure(
-    wires, error_at, late_second_copies
-):
+def test_a_takeover_beside_a_lost_producer_rebuilds_no_reader_that_ran_past_a_failure(wires, error_at):
     world, log, scenario = lose_master_and_producer_before_a_failure(wires, error_at)
     world.finish()
     status = log.status()

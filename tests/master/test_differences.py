@@ -40,7 +40,7 @@ def replaying(purpose, spoilt_replays):
 def test_a_model_whose_replays_contradict_saved_rows_fails_its_run_and_the_rows_stay(purpose, takeover):
     world, log = replaying(purpose, spoilt_replays=1000)
     if takeover:
-        world.until(lambda: saved_places(log).differences)
+        world.until(lambda: saved_places(log).differences or log.last(Kind.END))
         world.fail_over()
     world.finish()
     status = log.status()

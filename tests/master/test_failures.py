@@ -96,7 +96,7 @@ def test_a_run_comes_to_its_end_on_the_only_host_though_that_drains(deed):
     world.until(lambda: not host.agent.units, limit_s=2)
 
 
-def test_a_host_is_never_empty_between_a_failed_copy_and_its_replay(late_second_copies):
+def test_a_host_is_never_empty_between_a_failed_copy_and_its_replay():
     """Or its drain would end there, and its owner would stop it."""
     world = World()
     world.supplier("ash", hosts=1)
@@ -132,7 +132,7 @@ def test_kills_from_outside_fail_no_run(monkeypatch):
     assert log.status().state == "finished", log.status().error
 
 
-def test_kills_for_want_of_memory_do(monkeypatch):
+def test_kills_for_want_of_memory_do(monkeypatch, one_copy_at_a_time):
     monkeypatch.setattr(Worker, "may_have_lacked_memory", lambda _: True)
     assert "for want of memory, at step 50" in killed_six_times_in_one_step(monkeypatch).status().error
 
@@ -140,6 +140,6 @@ def test_kills_for_want_of_memory_do(monkeypatch):
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="bug 2283: an open model may have killed itself"
 )
-def test_kills_from_outside_fail_no_run_of_an_open_model(monkeypatch):
+def test_kills_from_outside_fail_no_run_of_an_open_model(monkeypatch, one_copy_at_a_time):
     monkeypatch.setattr(toys, "ToyModel", partial(toys.ToyModel, own_process="it runs in Python"))
     assert killed_six_times_in_one_step(monkeypatch).status().state == "finished"

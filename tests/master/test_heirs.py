@@ -15,6 +15,13 @@ SUPPLIERS = ["ash", "birch"]
 STEPS = 3000
 
 
+@pytest.fixture(autouse=True)
+def pure_models(monkeypatch):
+    """Only their snapshots give a group's new rows."""
+    monkeypatch.setattr(Host, "has_images", True)
+    monkeypatch.setattr(Host, "is_pure", True)
+
+
 def started(runs=1, hosts=2, step=2000, **settings):
     world = World()
     world.supplier("ash", cores=100.0)
@@ -84,7 +91,7 @@ def test_a_snapshot_that_is_listed_but_damaged_costs_one_more_start(slow_replays
     starts = world.traffic["Start"]
     home.kill()
     world.until(lambda: log.status().recoveries)
-    assert (world.traffic["Start"] - starts, log.status().recoveries[0].is_restore) == (3, False)  # an audit
+    assert (world.traffic["Start"] - starts, log.status().recoveries[0].is_restore) == (2, False)
     check(world, log)
 
 
@@ -97,7 +104,7 @@ def test_a_short_replay_does_not_start_again():
     world.run(0.5)
     world.vault_is_down = False
     world.until(lambda: log.status().recoveries)
-    assert world.traffic["Start"] - starts == 2  # it, and its audit
+    assert world.traffic["Start"] - starts == 1
 
 
 @pytest.mark.parametrize(("hosts", "runs"), [(2, 8), (3, 12), (5, 20)])
@@ -111,7 +118,7 @@ def test_the_expected_recovery_counts_the_heirs_cores(hosts, runs):
     own = [log.status() for log in logs if log.status().units["u1"].host == home.name]
     replays_s = [0.02 * status.computed_step for status in own]
     expected_s = max(status.units["u1"].expected_recovery_s for status in own)
-    assert expected_s == pytest.approx(1.8 + max(sum(replays_s) / (hosts - 1), *replays_s), rel=0.1)
+    assert expected_s == pytest.approx(DEAD_S + 0.6 + max(sum(replays_s) / (hosts - 1), *replays_s), rel=0.1)
 
 
 def test_a_copy_that_only_moves_gives_way_from_the_start():

@@ -1,15 +1,16 @@
-"""A pure copy that is restored from an image saves at once. Any other's rows wait for an audit."""
+"""Images keep a death from costing a replay. Only a pure one may give new rows."""
 
 import itertools
+import pickle
 
-import msgspec
 import pytest
 from master.test_repeats import LONG, seconds, world_of
-from master.test_restores import SHAPES, STEPS, Story
+from master.test_restores import SHAPES, Story
+from master.test_survivors import SteadyWorker
+from master.test_two_copies import vaults_of_their_own
 from support import toys
 from support.stepping import Host
 
-from convoy.checker import events
 from convoy.errors import Refused
 from convoy.fmi.runner.guard import Uncontained
 from convoy.host.owner.config import Policy
@@ -47,35 +48,18 @@ def test_an_image_that_goes_wrong_late_costs_only_time(monkeypatch, seats, shape
 
     monkeypatch.setattr(toys.ToyGroup, "advance", advance)
     story.lose_host(flawed=True)
-    assert story.log.status().recoveries[0].from_image
     for _ in range(failovers):
         story.world.run(1)
         story.world.fail_over()
     status = story.finish()
-    assert not story.misled and not any("disagreed" in (loop.scouts_off or "") for loop in status.loops)
-    if not failovers:
+    assert (
+        story.restores
+        and not story.misled
+        and not any("disagreed" in (loop.scouts_off or "") for loop in status.loops)
+    )
+    if not (failovers or (seats and is_pure)):  # that one is dropped before any row of it is compared
         assert status.notes == ["u1: a snapshot proved unfaithful, so it recovers by replay."]
         assert all(host.agent.unfaithful for host in story.birch if host.agent)
-
-
-@pytest.mark.parametrize("fails_over", [False, True])
-@pytest.mark.parametrize("impure_step", [550, STEPS, STEPS + 1])
-def test_the_checker_would_miss_no_audit(story, monkeypatch, is_pure, impure_step, fails_over):  # bug 3250
-    def advance(group, *arguments, advance=toys.ToyGroup.advance):
-        result = advance(group, *arguments)
-        if group.step >= impure_step:
-            group.purity_problem = "it calls time"
-        return result
-
-    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
-    story.lose_host()
-    if fails_over:
-        story.world.until(lambda: story.log.status().computed_step >= min(impure_step, STEPS))
-        story.world.fail_over()
-    shown = msgspec.convert(msgspec.to_builtins(story.finish()), events.Run)
-    assert [each.is_pure for each in shown.recoveries] == [is_pure] and not shown.restored_units
-    shown.moves.clear()  # the audit
-    assert shown.restored_units == (set() if is_pure and impure_step > STEPS else {"u1"})
 
 
 def test_an_image_that_goes_wrong_unseen_by_any_watch_is_its_builds_last(story):  # bug 2400
@@ -108,17 +92,18 @@ def test_an_image_must_come_of_the_logs_inputs(story, monkeypatch, is_pure, is_f
     story.world.run(0.1)
     if fails_over:
         story.world.fail_over()
-    wrong_step = story.log.status().computed_step + 20
+    wrong_step, restores, steps = story.log.status().computed_step + 20, [], []
+    story.world.flaw = lambda what, step: bool(steps.append(step))
 
     def restore(group, path, restore=toys.ToyGroup.restore):
         restore(group, path)
+        restores.append(path)
         group.input_sum ^= is_foreign
         group.flaw = lambda what, step: is_foreign and step == wrong_step
 
     monkeypatch.setattr(toys.ToyGroup, "restore", restore)
     status = story.finish()
-    assert [each.is_restore for each in status.recoveries] == [not is_foreign]
-    assert len(status.moves) == (not is_foreign and not is_pure)  # its audit has taken over
+    assert restores and (1 in steps) == is_foreign and not status.moves
 
 
 def trailed(monkeypatch, **settings):
@@ -149,12 +134,11 @@ def test_no_copy_begins_at_step_0_again(monkeypatch, is_pure, fault, seats):  # 
     if fault == "with the master":
         world.fail_over()
     finish(world, log)
-    is_audited = not is_pure and fault in ("the first's host", "a drain")  # by the second, which takes over
-    assert min(world.steps) > 500 and len(log.status().moves) == (fault == "a drain") + is_audited
+    assert min(world.steps) > 500 and len(log.status().moves) == (fault == "a drain")
 
 
 @pytest.mark.parametrize("is_like", [True, False])
-def test_no_move_makes_saving_wait_for_an_audit(story, monkeypatch, is_pure, is_like):
+def test_only_a_pure_image_moves_a_working_copy(one_copy_at_a_time, story, monkeypatch, is_pure, is_like):
     """On an unlike host, a pure image is pure no more."""
 
     def restore(group, path, restore=toys.ToyGroup.restore):
@@ -177,10 +161,12 @@ def slow_replays(monkeypatch):
     monkeypatch.setattr(Host, "slice_s", 0.03)
 
 
-def test_a_second_computation_after_the_last_row_goes_on_from_its_own_image(slow_replays, story):
+def test_a_second_computation_after_the_last_row_goes_on_from_its_own_image(
+    one_copy_at_a_time, slow_replays, story
+):
     world, steps = story.world, []
     world.until(
-        lambda: sum("second" in run and max(each) > 100 for (run, _), each in world.vault.items()) == 2
+        lambda: sum("/line/" in run and max(each) > 100 for (run, _), each in world.vault.items()) == 2
     )
     world.flaw = lambda what, step: bool(steps.append(step))
     seconds(world)[0].kill()
@@ -206,7 +192,7 @@ def test_the_two_computations_never_share_an_ancestor(slow_replays, monkeypatch,
     world, log = trailed(monkeypatch)
     if stands_in:  # as the first one's images are gone
         world.hosts[log.status().units["u1"].host].kill()
-        world.vault = {key: each for key, each in world.vault.items() if "second" in key[0]}
+        world.vault = {key: each for key, each in world.vault.items() if "/line/" in key[0]}
         monkeypatch.setattr(Host, "forget", lambda *_: None)
     else:
         seconds(world)[0].kill()
@@ -224,7 +210,9 @@ def test_an_early_second_copy_gives_its_seat_to_a_run_that_waits(monkeypatch):
 
 
 @pytest.mark.parametrize("how", ["refuses it", "is killed by it"])
-def test_an_image_that_no_host_can_use_costs_a_replay_and_later_ones_serve(story, monkeypatch, how):
+def test_an_image_that_no_host_can_use_costs_a_replay_and_later_ones_serve(
+    one_copy_at_a_time, story, monkeypatch, how, is_pure
+):
     world, log = story.world, story.log
 
     def restore(group, path):
@@ -241,25 +229,45 @@ def test_an_image_that_no_host_can_use_costs_a_replay_and_later_ones_serve(story
             host.successor_delay_s = 0.0
         world.hosts[log.status().units["u1"].host].kill()
         world.until(lambda: log.status().recoveries, 60)
-    world.until(lambda: log.status().saved_step > 600)
+    world.until(lambda: log.status().computed_step > 600)
     world.hosts[log.status().units["u1"].host].kill()
     status = story.finish()
-    assert [each.from_image for each in status.recoveries] == [False, True] and not status.notes
+    assert [each.from_image for each in status.recoveries] == [False, is_pure] and not status.notes
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 2284: an image needs the same build of Convoy"
-)
-def test_nor_does_it_on_a_host_that_has_been_upgraded(story, monkeypatch):
-    def restore(group, path):
-        raise Refused("the image is from a host with another runner")
+@pytest.mark.parametrize("lost", ["first", "second"])
+@pytest.mark.parametrize("obstacle", ["no vault is shared", "the other host has been upgraded"])
+def test_a_pure_survivors_twin_keeps_saving_going(monkeypatch, is_pure, obstacle, lost):  # bugs 113 and 2284
+    if obstacle == "no vault is shared":
+        vaults_of_their_own(monkeypatch)
+    else:
 
-    monkeypatch.setattr(toys.ToyGroup, "restore", restore)
-    steps = []
-    story.world.flaw = lambda what, step: bool(steps.append(step))
-    story.world.hosts[story.log.status().units["u1"].host].kill()
-    story.world.until(lambda: story.log.status().recoveries)
-    assert 1 not in steps
+        def restore(group, path, restore=toys.ToyGroup.restore):
+            if pickle.loads(group.files[path])[0][0].host is not group.toys[0].host:
+                raise Refused("the image is from a host with another runner")
+            restore(group, path)
+
+        monkeypatch.setattr(toys.ToyGroup, "restore", restore)
+
+    def make_group(host, spec, make=Host.make_group):
+        group = make(host, spec)
+        group.toys[0].host = int(host.name[-1])
+        return group
+
+    def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
+        return advance(group, inputs, min(count, 2), *more)
+
+    monkeypatch.setattr(Host, "make_group", make_group)
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+    monkeypatch.setattr(Host, "worker_type", SteadyWorker)
+    monkeypatch.setattr(Host, "slice_s", 0.02)  # so a replay takes 12 s
+    world, log = trailed(monkeypatch)
+    (seconds(world)[0] if lost == "second" else world.hosts[log.status().units["u1"].host]).kill()
+    step = log.status().computed_step + 5
+    assert (world.until(lambda: log.status().saved_step > step) < 8) == is_pure
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(LONG))
+    assert world.steps.count(1) == 1, "a copy of another line has given the rows too"
 
 
 def test_images_false_deletes_those_of_a_unit_that_has_become_open(monkeypatch):  # bug 2455

@@ -3,6 +3,7 @@
 import tracemalloc
 from array import array
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -60,7 +61,7 @@ def held_bytes(make):
 
 def ahead_bytes(plan, clock):
     cells = plan.row_cells + sum(len(table.columns) for table in plan.tables)
-    return Feeder(ExactRun(plan, None, -1, -1), None, clock).ceiling * cells * 8
+    return Feeder(ExactRun(plan, None, -1, -1), None, None, clock).ceiling * cells * 8
 
 
 def test_a_replay_loads_no_more_records_than_it_needs():
@@ -130,8 +131,8 @@ def test_a_master_with_less_credit_than_the_last_goes_on(monkeypatch, seed):
 def test_all_groups_may_reach_the_end_of_a_block_that_an_earlier_master_fed_to_one():
     """That block is checked whole, against rows that its producers may have to compute again."""
     exact = ExactRun(wide_plan(2, 1, 1, [Wire("u0.ys", "u1.us")]), None, -1, -1)
-    feeder = Feeder(exact, None, Clock(credit_bytes=0))
-    copy = Copy("c", "r", Slot(exact.groups[1]), None, Role.WORKING, 0.0, Stream(1, 1, None))
+    feeder = Feeder(exact, Mock(difference_at_start=lambda *_: None), None, Clock(credit_bytes=0))
+    copy = Copy("c", "r", Slot(exact.groups[1]), None, Role.WORKING, 0.0, Stream(1, 1, None), 0)
     assert feeder.ceiling < 5000
     attached = Attached("c", 1, 0, 5000, 0, 0)
     assert feeder.fits_log(copy, attached)

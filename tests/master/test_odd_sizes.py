@@ -107,7 +107,7 @@ def test_turns_fit_a_hosts_integers_after_any_number_of_overrides(overrides):
     log = world.submit(scenario)
     log.epoch = overrides * ERA_EPOCHS
     world.fail_over()
-    world.until(lambda: log.status().saved_step > 0)
+    world.until(lambda: log.status().computed_step > 0)
     turns = [copy.stream.turn for copy in world.masters._copies.values()]
     assert turns and max(turns) < 1 << 63
     world.finish()

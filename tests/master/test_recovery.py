@@ -94,7 +94,7 @@ def test_a_worker_that_the_kernel_holds_up_gets_ten_times_as_long(monkeypatch, h
     assert (log.rows(), [each.unit for each in log.status().recoveries]) == (rows, rebuilt)
 
 
-def test_a_group_waits_for_a_host_of_its_pinned_platform_and_says_so(late_second_copies):
+def test_a_group_waits_for_a_host_of_its_pinned_platform_and_says_so(one_copy_at_a_time):
     world, log, host, rows = running()
     (other,) = (world.hosts[name] for name in ("birch-1", "birch-2") if name != host.name)
     other.interface = replace(other.interface, platform="another")

@@ -175,10 +175,12 @@ def test_that_build_gets_no_more_snapshots_on_any_host_or_broker(monkeypatch):
 @pytest.mark.parametrize("shape", SHAPES)
 def test_a_survivor_that_its_host_spoils_is_outvoted_and_the_snapshot_keeps_its_name(monkeypatch, shape):
     story = Story(monkeypatch, shape)
-    story.lose_host()
-    survivor = story.world.hosts[story.log.status().units["u1"].host].workers[0].stepper.group
-    wrong_step = survivor.step + 5
+    (survivor,) = (
+        w.stepper.group for h in story.birch for w in h.workers if w.events and w.events.burden.second
+    )
+    wrong_step = story.log.status().computed_step + 60
     survivor.flaw = lambda what, step: what == "step" and step == wrong_step
+    story.lose_host()
     status = story.finish()
     (note,) = status.notes
     assert f"at step {wrong_step}" in note and "taken back" in note

@@ -279,7 +279,7 @@ def test_an_answer_from_before_the_scouts_were_recalled_is_not_taken_for_a_later
     assert log.rows() == toys.lockstep(scenario) and not log.status().recoveries
 
 
-def test_a_new_master_takes_a_plain_step_before_it_sends_out_scouts(short_windows):
+def test_a_new_master_takes_a_plain_step_before_it_sends_out_scouts(short_windows, one_copy_at_a_time):
     world = world_of([0.06] * 4)
     log = world.submit(toys.ring(SUPPLIERS, 10**6))
     world.run(3)

@@ -103,15 +103,14 @@ def test_steps_that_were_taken_past_another_units_failure_do_not_count():
     assert (log.status().state, log.status().warnings) == ("failed", expected(scenario, 50))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2285: copies' warnings are not compared")
-def test_a_run_whose_two_computations_warn_differently_does_not_finish(monkeypatch, late_second_copies):
+def test_a_run_whose_computations_all_warn_differently_fails_and_names_the_line_to_add(
+    monkeypatch,
+):  # bug 2285
     world = world_of()
+    monkeypatch.setitem(globals(), "warns", lambda name, step: name == "u1" and world.random.random() < 0.5)
     log = world.submit(toys.ring(SUPPLIERS, 100), scouts=False)
-    while log.status().saved_step < 100:
-        world.run(0.001)
-    monkeypatch.setitem(globals(), "warns", lambda name, step: True)
     world.finish()
-    assert log.status().state == "failed"
+    assert log.status().state == "failed" and "`warnings = false`" in log.status().error
 
 
 @pytest.mark.parametrize("seats", [None, 1])

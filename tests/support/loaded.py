@@ -14,6 +14,7 @@ from convoy.host.load.host_load import ANSWER_CPU_S
 from convoy.host.workers.stepper import Stepper
 from convoy.master.masters import Masters
 from convoy.scenario.model.definition import Wire
+from convoy.wire.formats.records import Kind
 
 
 class Cores:
@@ -219,7 +220,7 @@ class Loaded(stepping.World):
 
     def check_rows(self):
         for log in self.logs:
-            rows = log.rows()
+            rows = log.rows() or log.rows(Kind.DRAFT_ROWS)  # if it has had only one copy
             assert rows == toys.lockstep(replace(self.scenarios[log], stop_s=float(len(rows) - 1)))
 
     def moves(self):

@@ -50,9 +50,9 @@ class Log:
     def last(self, kind):
         return next(((m, data) for k, m, data in reversed(self.records[: self.saved]) if k == kind), None)
 
-    def rows(self):
+    def rows(self, of_kind=Kind.ROWS):
         """As the oracle gives them."""
-        saved = [blocks.unpack(data) for kind, _, data in self.records[: self.saved] if kind == Kind.ROWS]
+        saved = [blocks.unpack(data) for kind, _, data in self.records[: self.saved] if kind == of_kind]
         plan = self.job.plan
         cells = struct.iter_unpack(f"<{plan.row_cells}q", b"".join(block.rows for block in saved))
         return [{column.name: row[column.cell] for column in plan.columns} for row in cells]

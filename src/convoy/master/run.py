@@ -321,10 +321,10 @@ class Run:
         record = self._supervisor.take_record()
         assert record
         record.attempt += 1
-        for group, given in record.given.items():
-            record.given[group] = {line: min(step, written_step) for line, step in given.items()}
+        for group, given in record.votes.items():
+            record.votes[group] = {line: min(step, written_step) for line, step in given.items()}
         if written_step < 0:  # row 0 may be the wrong one
-            record.first_attempt, record.given, record.started_at = record.attempt, {}, None
+            record.first_attempt, record.votes, record.started_at = record.attempt, {}, None
         self._saver.write_places(record)
         raise TakenBack
 

@@ -107,7 +107,7 @@ class PlacesRecord(Struct):
     differences: list[Difference] = []
     seconds: dict[int, Place] = {}  # by group
     lines: dict[int, tuple[int, int]] = {}  # by group: of its working and its second copy, unless 0 and 1
-    given: dict[int, dict[int, int]] = {}  # by group: `Marks.given`, as it was then
+    votes: dict[int, dict[int, int]] = {}  # by group: `Marks.given`, as it was then
     impure_groups: list[int] = []
     attempt: int = 0  # how often unsaved rows have been taken back. Drafts of an earlier attempt are void...
     first_attempt: int = 0  # ...and so is an exchange from before this one

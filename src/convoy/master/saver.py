@@ -46,7 +46,7 @@ class Saver:
         self.warnings = WarningCount(exact.plan, log, exact.saved_step, exact.stored_step)
         self.saved_warnings = self.warnings.written
         self.saved_s = self.stored_s = clock.now_s  # when rows last were, or this master began
-        self._written_s = float("-inf")
+        self._written_s = self._drafted_s = float("-inf")
         self._waiting: tuple[int, float] | None = None  # a row that is not in the log, and since when
         self._unsaved_rows: deque[tuple[int, int, dict[str, Warnings]]] = deque()  # record index, last step
         self._unsaved_drafts: deque[tuple[int, int]] = deque()  # likewise
@@ -97,8 +97,8 @@ class Saver:
         if self._waiting and ready > agreed:
             patience_s = _CRAMPED_DRAFT_AFTER_S if ceiling <= ready < exact.end_step else _DRAFT_AFTER_S
             is_full = ready >= min(self.logged_step + self.record_steps, exact.end_step)
-            waited_s = self._clock.now_s - self._waiting[1]
-            if waited_s >= patience_s or (lacks_second and (is_full or waited_s >= self._clock.save_gap_s)):
+            is_due = is_full or self._clock.now_s - self._drafted_s >= self._clock.save_gap_s
+            if (lacks_second and is_due) or self._clock.now_s - self._waiting[1] >= patience_s:
                 self.write_drafts()
 
     def _pack(self, first_step: int, last_step: int) -> bytes | None:
@@ -111,6 +111,7 @@ class Saver:
         """Append all the released rows that the log lacks."""
         ready = self._exact.storable_step()
         if ready > self.logged_step:
+            self._drafted_s = self._clock.now_s
             self.warnings.write_drafts(ready)
         while (count := min(ready - self.logged_step, self.record_steps)) > 0:
             data = self._exact.sheet.pack(self.logged_step + 1, count)

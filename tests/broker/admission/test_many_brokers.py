@@ -51,7 +51,7 @@ def test_a_broker_with_many_runs_does_less_for_each_and_still_mends_a_lost_link_
         return cluster, cluster.count(1.2)["lines"]
 
     if not has_early_copies:
-        request.getfixturevalue("late_second_copies")
+        request.getfixturevalue("one_copy_at_a_time")
     (_, usual), (cluster, fewer) = lines(11), lines(10)
     assert 0.95 * usual > fewer
     host = cluster.hosts["ash-1"]
@@ -130,7 +130,7 @@ def test_replicas_are_as_far_apart_and_as_many_are_up_as_without_teams():
 
 
 def test_drawn_hosts_share_a_batch_and_leave_out_those_that_drain_or_are_full(
-    monkeypatch, late_second_copies
+    monkeypatch, one_copy_at_a_time
 ):
     for limit in "_LEAST_AT_ONCE", "_MOST_AT_ONCE":
         monkeypatch.setattr(f"convoy.broker.submit.submission.{limit}", 0)

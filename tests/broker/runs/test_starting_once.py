@@ -74,7 +74,7 @@ def test_a_master_that_dies_as_it_starts_a_copy_costs_no_further_start(nth):
 def test_nor_does_one_that_dies_at_any_time_after_the_grant(request, copy, after_s, is_resumed):  # bug 2263
     nth = 1 if copy == "first" else 2
     if copy == "late second":
-        request.getfixturevalue("late_second_copies")
+        request.getfixturevalue("one_copy_at_a_time")
 
     def tap(broker, message):
         send(broker, message)
@@ -99,7 +99,7 @@ def test_nor_does_one_that_dies_at_any_time_after_the_grant(request, copy, after
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="bug 2263: a recovery starts before it is saved"
 )
-def test_nor_does_one_that_dies_as_it_starts_a_recovery(late_second_copies):
+def test_nor_does_one_that_dies_as_it_starts_a_recovery(one_copy_at_a_time):
     def tap(broker, message):
         deliver(broker, message)
         if isinstance(message, Start):

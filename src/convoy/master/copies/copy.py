@@ -73,6 +73,14 @@ class Copy:
         """The line for which its rows count."""
         return TWIN if self.is_twin else self.line
 
+    def nearness(self, host: Host) -> int:
+        """How much a partner on that host would have in common with it: 2 on its own, and 0 if nothing.
+
+        Only an open model can feel a machine or a scratch disk that two hosts share.
+        """
+        is_beside = host.is_beside(self.host) and not host.contains(self.slot.marks.group)
+        return 2 if host is self.host else is_beside
+
     @property
     def is_connected(self) -> bool:
         """Whether its host is still on the connection of its turn."""

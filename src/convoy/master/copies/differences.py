@@ -61,7 +61,8 @@ class Differences:
         ):
             self._close(new, "model")
         if new.verdict:
-            self._all[:] = [each for each in self._all if each.verdict or each not in earlier]
+            settled = [each for each in earlier if not each.verdict or each.step == new.step]
+            self._all[:] = [each for each in self._all if each.verdict == "upheld" or each not in settled]
         self._all.append(new)
         self.changed = True
         return new

@@ -191,6 +191,15 @@ class Roster:
         self._cast(second, Role.WORKING)
         self.attach(second)
 
+    def swap_roles(self, slot: Slot) -> None:
+        """Of its working and its second copy."""
+        working, second = slot.working, slot.second
+        assert working and second
+        self._vacate(working)
+        self.enlist(second)
+        self._cast(working, Role.SECOND)
+        self.attach(working)
+
     def make_interim(self, second: Copy) -> None:
         """It goes on as before, and leaves its role to another copy of its line."""
         second.slot.second, second.placed_s = None, self._around.clock.now_s

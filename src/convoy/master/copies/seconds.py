@@ -33,10 +33,7 @@ from convoy.scenario.model.plan import Group
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS, Start
 
-_REST_S, _BLOCK_STEPS = (
-    0.4,
-    4096,
-)  # between its blocks, each an exchange, unless so many steps wait
+_REST_S, _BLOCK_STEPS = 0.5, 4096  # between its blocks, each an exchange, unless so many steps wait
 _TRIES_ELSEWHERE = 3  # on each other host, before it shares the working copy's
 _MAKE_ROOM_S = 1.0  # a second copy that has no place elsewhere by then takes the working copy's
 _ELSEWHERE_S = 5.0  # if that is gone, another host is asked after this
@@ -63,6 +60,10 @@ class Seconds:
         self._seating, self._seats = around.seating, around.seats
         self._exchange = exchange
         self._differences = differences
+        # How far these have come under earlier masters may not be on record.
+        self._inherited_lines = {
+            s: (s.working_line, s.second_line) for s in roster.slots if exact.stored_step > 0
+        }
         self._fed_steps: dict[Stage, int] = {}  # what each had released at the last feeding for that
         self._step, self.moved_s = self.step, self._clock.now_s  # when that last changed
 
@@ -243,7 +244,10 @@ class Seconds:
         slot = copy.slot
         if self._clock.now_s >= slot.started_s + self._roster.apart_s(copy):
             copy.is_waiting = False
-            has_snapshots = slot.marks.given.get(copy.line, 0) > 0 and not copy.moved
+            has_begun = slot.marks.given.get(copy.line, 0) > 0 or copy.line in self._inherited_lines.get(
+                slot, ()
+            )
+            has_snapshots = has_begun and not copy.moved
             self._start(copy, self._exact.stored_step * has_snapshots)
 
     def _start(self, copy: Copy, snapshot_step: int) -> None:
@@ -254,6 +258,7 @@ class Seconds:
         start.snapshot_step = max(snapshot_step - SNAPSHOT_MARGIN_STEPS, 0) * snapshots
         copy.may_restore = start.snapshot_step > 0
         start.held_step = slot.marks.real * (copy.may_restore and not self._exact.is_computed)
+        start.second_chance = copy.may_restore and not (copy.is_twin or slot.seconding.losses)
         self._roster.send(copy, start)
 
     def _tend(self, copy: Copy) -> None:
@@ -285,19 +290,18 @@ class Seconds:
         return failure is not None and (failure.group == slot.marks.index or not slot.is_alone)
 
     def _move_if_due(self, copy: Copy) -> None:
-        """Off a host that drains, lags or is too busy, or that has the working copy too."""
+        """Off a host that drains, lags or is too busy, or is needlessly near the working copy."""
         slot, here, now_s = copy.slot, copy.host, self._clock.now_s
-        first = slot.working.host if slot.working else None
-        is_due = (here is first and now_s >= slot.seconding.parting_s) or moves.is_due(
-            copy.name, here, copy.outlook
-        )
-        if not is_due or (slot.interim and not here.load.draining):
+        nearness = slot.working.nearness if slot.working else lambda host: 0
+        leaves = moves.is_due(copy.name, here, copy.outlook)
+        parts = nearness(here) and now_s >= slot.seconding.parting_s and slot.history.last_kind != "withdrawn"
+        if not (leaves or parts) or (slot.interim and not here.load.draining):
             return
         slot.seconding.parting_s = now_s + 1.0  # a search of all its supplier's hosts is costly
         others = moves.destinations(here, copy.outlook, self._hosts.candidates(slot.marks.group), now_s)
         if not here.load.draining:
-            tried = slot.seconding.lost_on
-            others = [host for host in others if host is not first and host.steady and not tried[host]]
+            most, tried = nearness(here) - (not leaves), slot.seconding.lost_on
+            others = [host for host in others if nearness(host) <= most and host.steady and not tried[host]]
         if (roomy := self._with_room(slot, others)) and not slot.interim and copy.stream.attached:
             self._roster.make_interim(copy)
             self._reserve(slot, roomy)

@@ -4,7 +4,6 @@ The second copy takes a lost one's place if it is unbroken. Otherwise a new copy
 replays from step 0. No other snapshot ever gives a new row, so no unit steps on one that restored wrongly.
 """
 
-from collections import Counter
 from collections.abc import Callable
 
 from convoy.master.copies import losses
@@ -92,7 +91,7 @@ class CopySupervisor:
 
     def _count_earlier_votes(self, slot: Slot) -> None:
         """Only a working copy gives new rows, and none is stored before the record that names its line."""
-        marks, given = slot.marks, self._record.given.get(slot.marks.index, {})
+        marks, given = slot.marks, self._record.votes.get(slot.marks.index, {})
         for line, step in given.items():
             self._exact.note_given(marks, line, min(step, marks.real))
         if marks.real > max(given.values(), default=-1):
@@ -115,7 +114,7 @@ class CopySupervisor:
         record.seconds, record.lines, record.needs = now
         self._changed = self._differences.changed = False
         record.places = [_place(slot.working) if slot.working else None for slot in slots]
-        record.given = {slot.marks.index: dict(slot.marks.given) for slot in slots}
+        record.votes = {slot.marks.index: dict(slot.marks.given) for slot in slots}
         record.impure_groups = [slot.marks.index for slot in slots if slot.is_impure]
         return record
 
@@ -213,12 +212,28 @@ class CopySupervisor:
             self._move(copy)
 
     def _move(self, copy: Copy) -> None:
-        """Only a host that drains or lags gives it up to the second copy's."""
+        """Only a host that drains or lags gives it up to one that is nearer the second copy."""
         slot, candidates = copy.slot, self._candidates(copy.slot)
-        if slot.second and not moves.is_due(copy.name, copy.host, None):
-            candidates = [host for host in candidates if host is not slot.second.host]
+        must_leave, heir = moves.is_due(copy.name, copy.host, None), self._stand_in(slot)
+        if must_leave and heir and heir.host is not copy.host and self._is_fit_heir(heir):
+            # It then leaves as a second copy, which any snapshot may serve.
+            slot.history.lost_at, heir.stood_in_step = self._clock.unix_s, heir.stream.done
+            self._record.drained_groups.append(slot.marks.index)
+            self._roster.swap_roles(slot)
+            self._changed = True
+            return
+        if (second := slot.second) and not must_leave:
+            candidates = [host for host in candidates if second.nearness(host) <= second.nearness(copy.host)]
         self._start(
             slot, Role.MOVING, moves.destinations(copy.host, copy.outlook, candidates, self._clock.now_s)
+        )
+
+    def _is_fit_heir(self, second: Copy) -> bool:
+        behind_s = (second.slot.marks.real - second.stream.done) * second.slot.step_cost_s
+        return (
+            second.stream.done > 0
+            and behind_s <= _FAR_BEHIND_S
+            and second.host.slow_until_s <= self._clock.now_s
         )
 
     def _is_overtaken(self, copy: Copy) -> bool:
@@ -247,7 +262,9 @@ class CopySupervisor:
 
     def _start(self, slot: Slot, role: Role, candidates: list[Host]) -> None:
         if candidates:
-            shunned = slot.history.lost_on + Counter([slot.second.host] if slot.second else [])
+            shunned = slot.history.lost_on.copy()
+            if second := slot.second:
+                shunned.update({host: second.nearness(host) for host in candidates})
             shunned.update(host for host in candidates if host.name in self._differences.outvoted_hosts(slot))
             is_working = role is Role.WORKING
             host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, is_working)
