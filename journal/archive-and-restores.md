@@ -1,5 +1,7 @@
 # The archive, when the brokers are restored
 
+**Stale:** deleting, ownership and restores are now as in [Brokers only add to an archive](add-only-archive.md).
+
 ## The problem
 
 [The archive](archive.md) holds the only copy of most results, yet it was kept in step with the directory as if the directory were always right. After a restore it is not.

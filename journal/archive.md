@@ -1,5 +1,7 @@
 # The archive
 
+**Stale:** deleting, ownership and restores are now as in [Brokers only add to an archive](add-only-archive.md).
+
 ## The problem
 
 A year of one carmaker's nights is about 3 TB on each broker, all of it scrubbed, refilled and backed up. Moving it means dropping the only copies of data that cannot be replaced,

@@ -1,5 +1,7 @@
 # 2782: A dead archive keeps an override from being settled
 
+**Closed,** as [brokers now only add to an archive](../add-only-archive.md). The rest is how it stood before.
+
 **Open.** Suspected by a tester of the operator's tools, and shown in the simulator. An override has undone a batch's deletion, though some broker remembers dropping its logs. One of two archives is dead, and the other lacks the batch.
 The override is not settled, so no queued run is admitted, until the dead archive is back or is taken out of each `broker.toml`. `convoy broker list` now says that; before, only the master's log did.
 

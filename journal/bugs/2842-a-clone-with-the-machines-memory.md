@@ -1,5 +1,7 @@
 # 2842: a clone with the machines' memory passes for the archive's owner
 
+**Closed,** as [brokers now only add to an archive](../add-only-archive.md). The rest is how it stood before.
+
 **Open.** What is left of 2622.
 
 **How it shows.** Snapshots of running machines are resumed on the side, and need no override. They can delete from the archive until the real cluster next marks it.

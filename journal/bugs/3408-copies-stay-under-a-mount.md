@@ -1,5 +1,7 @@
 # 3408: Copies of deleted batches stay under a mount
 
+**Closed,** as [brokers now only add to an archive](../add-only-archive.md). The rest is how it stood before.
+
 **Narrowed.**
 
 **Who found it.** A review (by a model) of the fixes of bugs 3400 and 3401. A test on the fake clock confirmed it.

@@ -1,4 +1,6 @@
-# 3423: A deletion removed the files of a version that was being copied in (narrowed)
+# 3423: A deletion removed the files of a version that was being copied in
+
+**Closed,** as [brokers now only add to an archive](../add-only-archive.md). The rest is how it stood before.
 
 **Who found it.** A review of the archive's tidying. It was shown on the fake clock, and not tried on a fleet.
 

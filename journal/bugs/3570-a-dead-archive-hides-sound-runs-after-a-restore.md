@@ -1,4 +1,6 @@
-# 3570: A dead archive hides sound runs after a restore (open)
+# 3570: A dead archive hides sound runs after a restore
+
+**Closed,** as [brokers now only add to an archive](../add-only-archive.md). The rest is how it stood before.
 
 **Who found it.** A tester (a model), on a real fleet, in 2 of 2 tries.
 

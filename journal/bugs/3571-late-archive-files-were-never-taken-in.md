@@ -1,4 +1,6 @@
-# 3571: Late archive files were never taken in (narrowed)
+# 3571: Late archive files were never taken in
+
+**Closed,** as [brokers now only add to an archive](../add-only-archive.md). The rest is how it stood before.
 
 **Who found it.** A tester (a model), on a real fleet, in 2 of 2 tries.
 

@@ -1,4 +1,6 @@
-# 3590: A deletion waits for an unanswered read-back (open)
+# 3590: A deletion waits for an unanswered read-back
+
+**Closed,** as [brokers now only add to an archive](../add-only-archive.md). The rest is how it stood before.
 
 **Who found it.** Seed 64 of `sim.archive`, which fails both with and without the fixes of bugs 3422 and 3501.
 

@@ -303,3 +303,27 @@ def test_founders_that_come_back_empty_catch_up_from_the_other_sites(tmp_path): 
         until(lambda: "any one site" in broker("list"), 60)
     finally:
         processes.send(list(homes.values()), signal.SIGKILL)
+
+
+def test_the_timers_command_prunes_the_archive_that_an_operator_has_made(tmp_path):
+    (port,), installed, archive = free_ports(1), tmp_path / "installed", tmp_path / "mount/archive"
+    (tmp_path / "sites.toml").write_text(
+        f'folder = "{installed}"\nwitness = "{tmp_path}/witness"\nreplicas = 1\narchive = "{archive}"\n'
+        "archive_is_redundant = true\n"
+        f'[brokers.a]\naddress = "127.0.0.1:{port}"\nlisten = "127.0.0.1:{port}"\n'
+    )
+    convoy("deploy", "sites.toml", cwd=tmp_path)
+    shutil.copytree(tmp_path / "deployment/machines/a", installed)
+    [broker], [service] = (installed / "systemd").iterdir(), (installed / "timers").glob("*.service")
+    assert "OnCalendar=hourly" in service.with_suffix(".timer").read_text()
+    config, prune = Path(command_of(broker)[-1]), command_of(service)[1:]
+    assert "cannot make" in convoy("archive", "init", "--config", config, expect=1).stderr
+    archive.parent.mkdir()
+    try:
+        processes.start(config.parent, "convoy", *command_of(broker)[1:])
+        assert "no such folder" in convoy(*prune, expect=1).stderr and not archive.exists()
+        assert "made the folder" in convoy("archive", "init", "--config", config).stdout
+        assert "removed 0 files" in convoy(*prune).stdout
+        convoy("broker", "retention", 1, *prune[-2:], expect=2)
+    finally:
+        processes.send([config.parent], signal.SIGKILL)

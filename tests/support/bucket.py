@@ -17,6 +17,7 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Content-Length", str(len(text)))
         self.send_header("ETag", '"0"')
+        self.send_header("Last-Modified", self.date_time_string())
         self.end_headers()
         self.wfile.write(text.encode())
 
@@ -37,6 +38,11 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_GET(self):
         query = dict(parse_qsl(urlsplit(self.path).query))
+        key = unquote(urlsplit(self.path).path).removeprefix("/bucket/")
+        if not query and key in self.server.objects:
+            return self._answer(self.server.objects[key].decode())
+        if self.server.spoils(query):
+            return self._answer("<Error><Code>InternalError</Code></Error>")
         first = int(query.get("continuation-token", 0))
         keys = sorted(key for key in self.server.objects if key.startswith(query.get("prefix", "")))
         end = first + self.server.page_keys
@@ -44,7 +50,10 @@ class _Handler(BaseHTTPRequestHandler):
         page = "".join(f"<Contents><Key>{key}</Key>{facts}</Contents>" for key in keys[first:end])
         if end < len(keys):
             page += f"<IsTruncated>true</IsTruncated><NextContinuationToken>{end}</NextContinuationToken>"
-        self._answer(f"<ListBucketResult>{page}</ListBucketResult>")
+        if "delimiter" in query:
+            folders = sorted({key.partition("/")[0] for key in keys})
+            page = "".join(f"<CommonPrefixes><Prefix>{each}/</Prefix></CommonPrefixes>" for each in folders)
+        return self._answer(f"<ListBucketResult>{page}</ListBucketResult>")
 
     def log_message(self, *_):
         pass
@@ -55,6 +64,7 @@ def serving(page_keys=1000, delay_s=0.0):
     with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
         server.objects, server.headers, server.page_keys, server.delay_s = {}, [], page_keys, delay_s
         server.errors = []  # the status and S3's code of each of the next answers
+        server.spoils = lambda query: False  # the listings that it answers with 200 and an error
         server.endpoint = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         try:

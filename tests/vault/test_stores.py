@@ -39,6 +39,13 @@ def test_an_object_that_stands_for_a_folder_is_not_listed_in_it(server):
     assert [entry.key for entry in server.store.list("a")] == ["a/b"]
 
 
+@pytest.mark.xfail(strict=True, reason="bug 4062: obstore takes any XML for a listing")
+def test_a_listing_that_answers_200_with_an_error_fails(server):
+    server.spoils = lambda query: True
+    with pytest.raises(OSError):
+        list(server.store.list("a"))
+
+
 def test_a_deletion_is_synced_and_goes_past_a_file_that_cannot_be_removed(tmp_path, monkeypatch):
     store, synced = DirectoryStore(tmp_path, durable=True), []
     store.put("a/file", b"")

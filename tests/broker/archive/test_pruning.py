@@ -4,10 +4,13 @@ import pytest
 from sim.archive.world import ArchivingCluster
 from support import toys
 from support.archives import archived, await_archiving, damage, expire_rows, has_traces, trouble
+from support.bucket import serving
 from support.front import CUSTOMER, OPERATOR, batch_of, ring
 from support.restores import cut, reboot
 
 from convoy.broker.archive import contents, pruning
+from convoy.broker.archive.settings import Place
+from convoy.broker.archive.shelf import Shelf
 from convoy.broker.directory.entries import Deleted
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
@@ -113,6 +116,30 @@ def test_a_prune_that_could_not_finish_says_so_and_the_next_one_does(fault):  # 
     assert failed.error and not failed.deleted and not done.error and not has_traces(good, run)
     bad.objects, bad.fault, bad.removals_left = objects, None, None
     assert has_traces(bad, run) and cluster.prune()[0].deleted and not has_traces(bad, run)
+
+
+@pytest.mark.parametrize(
+    "spoils",
+    [
+        lambda query: query.get("prefix") == "cluster-a/",
+        lambda query: "continuation-token" in query,
+        lambda query: "delimiter" in query,
+        lambda query: query.get("prefix") == "b0000000002/",
+    ],
+)
+def test_a_listing_that_answers_200_with_an_error_never_reads_as_empty(spoils):  # bug 4061
+    batches, file = ["b0000000001", "b0000000002"], f"rows-{'0' * 64}.zip"
+    kept = {"cluster-a/readme.txt": b"1", "cluster-a/deleted/b0000000001": b"", "owner/given-to-a": b""}
+    answer = admin.Archives("a", [], batches, batches)
+    with serving(page_keys=2) as server:
+        server.objects = kept | {f"cluster-a/{batches[0]}/{file}": b"", f"{batches[1]}/{file}": b""}
+        place = Place(at="s3://bucket", endpoint=server.endpoint, access_key_id="a", secret_access_key="b")
+        shelf, server.spoils = Shelf(place.open(), "a"), spoils
+        with pytest.raises(OSError, match="its listing of"):
+            contents.read([shelf])
+        assert "its listing of" in pruning.prune(shelf, lambda: answer).error
+        server.spoils = lambda query: False
+        assert not pruning.prune(shelf, lambda: answer).error and server.objects == kept
 
 
 def test_a_deletion_does_not_wait_for_an_unanswered_read_back(monkeypatch):  # bug 3590

@@ -134,7 +134,7 @@ class Archiving(Operations):
         self.check_sound()
         if len(self.cluster.stores) > 1:
             objects = self.random.choice(self.cluster.stores).objects
-            keys = [key for key in objects if not key.endswith("/README")]
+            keys = [key for key in objects if not key.endswith("/readme.txt")]
             for key in self.some(keys, 1, len(keys)):
                 del objects[key]
             for key in self.some([key for key in keys if objects.get(key)], 0, 1):

@@ -49,7 +49,7 @@ class FakeStore:
     def files(self):
         """Those of batches."""
         return {
-            key: data for key, data in self.objects.items() if "/README" not in key and "/deleted/" not in key
+            key: data for key, data in self.objects.items() if "/readme" not in key and "/deleted/" not in key
         }
 
     def of(self, batch):

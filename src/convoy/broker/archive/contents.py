@@ -50,9 +50,10 @@ def read(shelves: Sequence[Shelf]) -> Contents:
     for shelf in shelves:
         if not (old_batches := shelf.old_batches()):
             shelf.require_init()
-        contents.tombstones |= shelf.tombstones()
+        listings, tombstones = shelf.inventory()
+        contents.tombstones |= tombstones
         heirs |= shelf.heirs()
-        for batch, listing in shelf.own_files().items():
+        for batch, listing in listings.items():
             own.setdefault(batch, set()).update(listing)
         for batch in old_batches:
             old.setdefault(batch, set()).update(shelf.old_listing(batch))

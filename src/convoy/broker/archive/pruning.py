@@ -41,7 +41,7 @@ def prune(shelf: Shelf, ask: Callable[[], Archives], dry_run: bool = False) -> P
 
 def _prune(shelf: Shelf, ask: Callable[[], Archives], dry_run: bool, pruned: Pruned) -> None:
     shelf.require_init()
-    own, written = shelf.own_files(), shelf.tombstones()
+    own, written = shelf.inventory()
     answer = ask()  # after the listings, so that it knows of all in them
     assert answer.cluster == shelf.cluster
     due, old = set(answer.tombstones), set(shelf.old_batches())
@@ -52,21 +52,19 @@ def _prune(shelf: Shelf, ask: Callable[[], Archives], dry_run: bool, pruned: Pru
     for batch in sorted(own.keys() | old):
         if not ((is_deleted := batch in due) or rows_tombstone(batch) in due):
             continue
-        doomed = _doomed(own.get(batch, set()), is_deleted)
-        old_doomed = _doomed(shelf.old_listing(batch), is_deleted) if batch in old else []
-        if old_doomed and not is_heir:
-            pruned.not_adopted.append(batch)
-            old_doomed = []
-        if not (doomed or old_doomed):
-            continue
-        if not dry_run:
-            try:
-                shelf.remove(batch, doomed, old_doomed)
-            except OSError as error:  # a file that cannot be removed keeps no other batch
-                pruned.error = f"{batch}: {error.strerror or error}"
-                continue
-        (pruned.deleted if is_deleted else pruned.expired).append(batch)
-        pruned.files += len(doomed) + len(old_doomed)
+        try:
+            doomed = _doomed(own.get(batch, set()), is_deleted)
+            old_doomed = _doomed(shelf.old_listing(batch), is_deleted) if batch in old else []
+            if old_doomed and not is_heir:
+                pruned.not_adopted.append(batch)
+                old_doomed = []
+            if doomed or old_doomed:
+                if not dry_run:
+                    shelf.remove(batch, doomed, old_doomed)
+                (pruned.deleted if is_deleted else pruned.expired).append(batch)
+                pruned.files += len(doomed) + len(old_doomed)
+        except OSError as error:  # one batch's trouble keeps no other
+            pruned.error = f"{batch}: {error.strerror or error}"
 
 
 def _doomed(listing: set[str], is_deleted: bool) -> list[str]:

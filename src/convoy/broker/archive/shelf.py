@@ -1,12 +1,14 @@
 """Where one cluster's files lie in one archive. The names are stored: only add to this.
 
-    cluster-ID/README                  written by `convoy archive init`; nothing is added without it
+    cluster-ID/readme.txt              written by `convoy archive init`; nothing is added without it
     cluster-ID/BATCH/PART-SHA256.*     see `files`
     cluster-ID/deleted/TOMBSTONE       an empty file
     BATCH/PART-SHA256.*                as releases up to 0.6.0 wrote them, for whichever cluster
     owner/given-to-ID                  an empty file: those older batches are this cluster's to prune
 
-Every call blocks, and raises OSError unless the archive has answered in full.
+Every call blocks, and raises OSError if the archive fails. But a bucket may answer a listing with 200 and an
+error, which our S3 library takes for the listing's end. So a listing on which a decision rests must show
+something that is known to be there: `readme.txt` is named so that it comes last in the cluster's folder.
 """
 
 import secrets
@@ -17,7 +19,7 @@ from convoy.broker.directory import batches
 from convoy.objects.store import Store
 
 _PREFIX = "cluster-"
-_README, _TOMBSTONES = "README", "deleted"
+_README, _TOMBSTONES = "readme.txt", "deleted"
 _OLD_OWNER, _GIVEN = "owner", "given-to-"
 _README_TEXT = "One Convoy cluster's results. Its brokers write here only while this file exists.\n{}\n"
 
@@ -30,6 +32,10 @@ class NotInitialised(OSError):
             "it has no folder for this cluster. If it is not mounted, mount it. If it is new, or the brokers "
             "were just upgraded, run `convoy archive init`"
         )
+
+
+def _cut_short(folder: str) -> OSError:
+    return OSError(f"its listing of {folder} was cut short, as by a server's error; try again")
 
 
 def clusters_in(store: Store) -> list[str]:
@@ -51,12 +57,12 @@ class Shelf:
 
     def init(self) -> bool:
         """True if it is new. Brokers never call it: they cannot tell a new archive from a missing mount."""
-        if is_new := self.store.get(f"{self.folder}/{_README}") is None:
+        if is_new := not self._is_initialised():
             self.store.put(f"{self.folder}/{_README}", _README_TEXT.format(secrets.token_hex(8)).encode())
         return is_new
 
     def require_init(self) -> bytes:
-        """Gives the README, whose random last line shows when other storage appears under the same path."""
+        """Gives readme.txt, whose random last line shows when other storage appears under the same path."""
         if (readme := self.store.get(f"{self.folder}/{_README}")) is None:
             raise NotInitialised
         return readme
@@ -82,19 +88,21 @@ class Shelf:
         self.store.put(f"{self.folder}/{batch}/{file}", data)
 
     def listing(self, batch: str) -> set[str]:
-        return self._names(f"{self.folder}/{batch}") | self.old_listing(batch)
-
-    def own_files(self) -> dict[str, set[str]]:
-        """By batch, from one listing of the whole folder."""
-        found: dict[str, set[str]] = {}
-        for entry in self.store.list(self.folder):
-            batch, _, file = entry.key.removeprefix(f"{self.folder}/").partition("/")
-            if file and _is_batch(batch):
-                found.setdefault(batch, set()).add(file)
-        return found
+        """For brokers, who write again whatever it lacks. So it need not be proven whole."""
+        return self._names(f"{self.folder}/{batch}") | self._names(batch)
 
     def tombstones(self) -> set[str]:
+        """Likewise."""
         return self._names(f"{self.folder}/{_TOMBSTONES}")
+
+    def inventory(self) -> tuple[dict[str, set[str]], set[str]]:
+        """The files of each batch, and the tombstones, from one whole listing of the cluster's folder."""
+        names, found = self._names(self.folder), dict[str, set[str]]()
+        if _README not in names and self._is_initialised():
+            raise _cut_short(self.folder)
+        for folder, _, file in (name.partition("/") for name in names):
+            found.setdefault(folder, set()).add(file)
+        return {name: own for name, own in found.items() if _is_batch(name)}, found.get(_TOMBSTONES, set())
 
     def add_tombstones(self, tombstones: Iterable[str]) -> None:
         self.require_init()
@@ -105,16 +113,26 @@ class Shelf:
         """For `pruning` alone."""
         self.store.delete([*(f"{self.folder}/{batch}/{f}" for f in own), *(f"{batch}/{f}" for f in old)])
 
+    def _is_initialised(self) -> bool:
+        return self.store.get(f"{self.folder}/{_README}") is not None
+
     def _names(self, folder: str) -> set[str]:
         return {entry.key.removeprefix(f"{folder}/") for entry in self.store.list(folder)}
 
     # What releases up to 0.6.0 wrote
 
     def old_batches(self) -> list[str]:
-        return sorted(filter(_is_batch, self.store.folders()))
+        if self.folder not in (folders := self.store.folders()) and self._is_initialised():
+            raise _cut_short("its top folder")
+        return sorted(filter(_is_batch, folders))
 
     def old_listing(self, batch: str) -> set[str]:
-        return self._names(batch)
+        """Of one of the `old_batches`, which has a folder, and so some file."""
+        if not (names := self._names(batch)):
+            raise OSError(
+                f"its listing of {batch} shows no file; try again, or remove that folder if it is empty"
+            )
+        return names
 
     def heirs(self) -> set[str]:
         """The clusters that the old batches were given to: one at most, unless two operators raced."""

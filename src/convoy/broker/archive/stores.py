@@ -42,7 +42,7 @@ class Stores:
     def __init__(self, tasks: Tasks) -> None:
         self.all: Mapping[str, Store] = {}  # by location. The shell sets it.
         self.cluster = ""  # its id. The shell sets it.
-        self.ready: dict[str, bytes] = {}  # those that take files, by the last `survey`, each with its README
+        self.ready: dict[str, bytes] = {}  # those that take files, by the last `survey`, with their readme
         self.trouble = ""  # with the others
         self.suspects: dict[str, set[str]] = {}  # by batch: the files that some archive did not have intact
         self._tasks = tasks

@@ -21,7 +21,7 @@ class Tombstones:
         self._cluster = cluster
         self._stores = cluster.archive.stores
         self._busy: set[str] = set()
-        self._held: dict[str, tuple[set[str], bytes, float]] = {}  # by archive: with its README, and when
+        self._held: dict[str, tuple[set[str], bytes, float]] = {}  # by archive: with its readme, and when
 
     async def review(self) -> None:
         is_own_turn = ablest(self._cluster)[:1] == [self._cluster.name]
