@@ -88,7 +88,7 @@ def test_a_run_outlives_the_loss_of_a_majority_once_its_supplier_and_its_custome
                 f'name = "{supplier}-1"\nsupplier = "{supplier}"\ndata = "data"\ncredentials = "keys"\n'
                 f'models = "{lab.folder}/models/{supplier}"\ncores = 64\n[brokers]\n{tomli_w.dumps(brokers)}'
                 '[defaults]\n# Agreed with them\ncustomers = ["korvath"]\nparameters = ["*"]\n'
-                + f'shared_paths = ["{lab.folder}/gate"]\nhang_timeout_s = 3600\n'
+                + f'shared_paths = ["{lab.folder}/gate"]\nhang_timeout_s = 3600\nseats = 9\n'
                 * (supplier == "gate")
             )
             joined = Invitation.parse(invitation(old, "host", supplier))

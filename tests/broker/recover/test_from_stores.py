@@ -5,7 +5,7 @@ from msgspec import msgpack, structs
 from sim import admission
 from sim.archive.world import ArchivingCluster
 from support import toys
-from support.front import CUSTOMER, OPERATOR, RIVAL, batch_of, ring
+from support.front import CUSTOMER, OPERATOR, RIVAL, Host, batch_of, ring
 from support.recovery import Recovered, backups, with_table
 from support.restores import cut
 
@@ -66,6 +66,17 @@ def test_one_survivor_gives_every_result_and_a_run_goes_on_once_its_suppliers_ha
     assert new.move_suppliers(["birch"]).finish([run])[0].state == "finished"
     assert new.rows(run) == toys.lockstep(ring(150))
     assert {each.state for each in new.demand(rq.GetBrokers(), who=OPERATOR).brokers} == {"up"}
+
+
+def test_rows_that_only_one_copy_has_given_are_kept_and_not_served(monkeypatch):
+    monkeypatch.setattr(Host, "reaches_out", True)  # so that each second copy follows the last step
+    old = ArchivingCluster(archives=0)
+    [run] = old.submit([ring(150)])
+    old.until(lambda: old["b1"].logs.last_mark(run, Kind.DRAFT_ROWS) > 20)
+    new = Recovered(old, backups(old, ["b1"]))
+    assert new.status([run])[0].computed_step > 20 and new.rows(run) == []
+    assert new.move_suppliers().finish([run])[0].state == "finished"
+    assert new.rows(run) == toys.lockstep(ring(150))
 
 
 def test_the_new_cluster_outlives_a_broker_at_once(old):
