@@ -54,10 +54,10 @@ class Gate:
 
     @property
     def supplier(self) -> str:
-        """Its lines of `folder/fleet.toml`."""
+        """Its lines of `folder/fleet.toml`. With no `seats` it would have one copy, and save no row."""
         return (
             '\n[suppliers.gate]\nhosts = 1\nround_trip_ms = 1\nmodels = "models/gate"\ncores = 64\n'
-            f'defaults = {{ shared_paths = ["{self._file.parent}"], hang_timeout_s = 3600 }}\n'
+            f'defaults = {{ shared_paths = ["{self._file.parent}"], hang_timeout_s = 3600, seats = 999 }}\n'
         )
 
     def unit(self, *feeds: str) -> str:
