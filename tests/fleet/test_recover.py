@@ -21,6 +21,7 @@ from convoy.broker.storage.sqlite_store import Disk
 from convoy.client.api import Client
 from convoy.errors import ConvoyError, Refused
 from convoy.fleet import deploy, processes, recovering
+from convoy.fleet.fleet import Fleet
 from convoy.fleet.recovering import Order
 from convoy.log.model import Batch
 from convoy.wire.link import enrolment
@@ -148,6 +149,26 @@ def test_a_run_outlives_the_loss_of_a_majority_once_its_supplier_and_its_custome
         until(lambda: status().state == "finished")
         convoy("results", run, "-o", lab.folder / "out.csv", profile=ada)
     assert lab.read("out.csv") == lab.reference("--shared-path", lab.folder / "gate")
+
+
+def test_a_fleet_is_recovered_from_its_archive_and_one_broker(lab, tmp_path):
+    lab.fmu("lag", [U, Y], step=STEP)
+    lab.up(brokers=3, archive="archive")
+    rows = lab.columns(run := lab.submit(lab.scenario("run", {"a": "lag"})))
+    with Client(lab.dir / "profile.toml") as client:
+        until(lambda: client.batches()[0].is_archived)
+    lab.down()
+    recover = "broker", "recover", "--fleet", "fleet.toml", lab.dir / "nodes/broker-2"
+    report = json.loads(convoy(*recover, "-o", "part", "--json", cwd=lab.folder, expect=1).stdout)
+    assert report["lost"] == {"archived, and no archive that was given has it": [run]}
+
+    before = contents(lab.folder / "archive")
+    convoy(*recover, "--archive", "archive", "-o", tmp_path / "new", cwd=lab.folder)
+    assert contents(lab.folder / "archive").items() > before.items()
+    for path in before:
+        path.unlink()
+    lab.dir = Fleet.up(lab.folder / "fleet.toml", tmp_path / "new").folder
+    assert lab.columns(run) == rows
 
 
 @pytest.fixture

@@ -44,7 +44,7 @@ def test_a_damaged_store_gives_what_it_can_and_never_passes_for_whole(seed, tmp_
     assert report.lost or report.cut_short or report.runs == whole.runs
 
 
-@pytest.mark.parametrize("tar", ["overridden/0.6.0.tar.xz"])
+@pytest.mark.parametrize("tar", ["0.6.0.tar.xz", "overridden/0.6.0.tar.xz"])
 def test_results_are_the_same_and_unfinished_runs_go_on(tar, tmp_path, monkeypatch):
     _, facts = recover(HERE / tar, tmp_path)
     # The runs pin the recording machine's platform. The model's plain arithmetic is the same on any.

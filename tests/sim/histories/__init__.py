@@ -1,0 +1,1 @@
+"""Backups, trial restores, recoveries, deletions, the retention and damage, in any order."""
