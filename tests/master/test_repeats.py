@@ -85,7 +85,7 @@ def test_a_survivor_and_its_restored_partner_take_each_step_a_second_apart(  # b
     for host in world.hosts.values():
         host.slice_s = 0.2
     log = world.submit(scenario, scouts=False)
-    world.until(lambda: log.status().saved_step >= steps * 2 // 3)
+    world.until(lambda: log.status().computed_step >= steps * 2 // 3)
     world.hosts[log.status().units[f"u{len(suppliers) - 1}"].host].kill()
     assert world.finish() < 15, "a loop does not wait a second in each round"
     assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))

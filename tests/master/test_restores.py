@@ -182,8 +182,11 @@ def test_a_survivor_that_its_host_spoils_is_outvoted_and_the_snapshot_keeps_its_
     survivor.flaw = lambda what, step: what == "step" and step == wrong_step
     story.lose_host()
     status = story.finish()
-    (note,) = status.notes
-    assert f"at step {wrong_step}" in note and "taken back" in note
+    if shape == "loop with scouts":  # its own scout contradicts it first
+        assert "disagreed" in status.loops[0].scouts_off
+    else:
+        (note,) = status.notes
+        assert f"at step {wrong_step}" in note and "taken back" in note
     assert story.restores and status.units["u1"].recovers_by == "snapshot"
 
 

@@ -218,7 +218,7 @@ def test_in_a_long_run_both_copies_of_a_group_take_their_steps_about_once_a_seco
     world.traffic.clear()
     before = log.status().saved_step
     world.run(10)
-    assert 14 <= world.traffic["Inputs"] / len(SUPPLIERS) <= 20
+    assert 14 <= world.traffic["Inputs"] / len(SUPPLIERS) <= 22  # ten seconds can hold eleven of each
     assert log.status().saved_step > 1.3 * before
 
 

@@ -120,6 +120,8 @@ def futility(marks: Marks, count: int, host: str, kind: str, reference: str) -> 
     )
     if kind in _LIMITS:
         sentence += f" It met that host's limit on {_LIMITS[kind]}."
+    elif kind in _TROUBLES:
+        sentence += f" It {_TROUBLES[kind]}."
     return f"{sentence}{_lookup(marks, reference)} Convoy keeps trying its supplier's hosts."
 
 

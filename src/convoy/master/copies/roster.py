@@ -210,6 +210,11 @@ class Roster:
         self._vacate(copy)
         self._retired[copy] = None
 
+    @property
+    def has_newly_retired(self) -> bool:
+        """Whether a retired copy waits for a record that is not written yet."""
+        return None in self._retired.values()
+
     def has_retired(self, slot: Slot) -> bool:
         """Whether a copy of the group is retired, and not yet released."""
         return any(copy.slot is slot for copy in self._retired)

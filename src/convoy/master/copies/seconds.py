@@ -306,7 +306,7 @@ class Seconds:
             self._roster.make_interim(copy)
             self._reserve(slot, roomy)
         elif others and here.load.draining:
-            self._roster.release(copy)
+            self._roster.retire(copy)
 
     def _is_in_the_way(self, copy: Copy) -> bool:
         host, group = copy.host, copy.slot.marks.group
@@ -388,8 +388,10 @@ class Seconds:
         is_overdue = copy.host.load.draining and self._clock.now_s - copy.placed_s >= _LEAVING_S
         is_gone = not (copy.is_connected and copy.host.reachable)
         is_needless = self._exact.is_complete or (is_overtaken and second is not None)
-        if is_gone or is_needless or is_overdue or self._is_in_the_way(copy):
+        if is_gone or is_overdue or self._is_in_the_way(copy):
             self._roster.release(copy)
+        elif is_needless:
+            self._roster.retire(copy)
 
     # Steps
 

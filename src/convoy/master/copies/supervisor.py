@@ -109,7 +109,7 @@ class CopySupervisor:
         needs = {slot.marks.index: slot.needs for slot in slots if slot.needs is not None}
         now = seconds, lines, needs
         is_same = now == (record.seconds, record.lines, record.needs)
-        if is_same and not (self._changed or self._differences.changed):
+        if is_same and not (self._changed or self._differences.changed or self._roster.has_newly_retired):
             return None
         record.seconds, record.lines, record.needs = now
         self._changed = self._differences.changed = False
