@@ -6,9 +6,13 @@ import tarfile
 from pathlib import Path
 from random import Random
 
+import msgspec
 import pytest
+import tomli_w
 from support.fleets import Night
+from support.supplier import BUCKET, NO_WEED, WEED, seaweedfs
 
+from convoy.broker.archive.settings import Place
 from convoy.client.api import Client
 from convoy.fleet import recovering
 from convoy.fleet.fleet import Fleet
@@ -61,3 +65,23 @@ def test_results_are_the_same_and_unfinished_runs_go_on(tar, tmp_path, monkeypat
         )
         night = Night(tmp_path, [], fleet, client)
         night.assert_matches_reference(runs, [tmp_path / f"{run.name}.toml" for run in runs])
+
+
+@pytest.mark.skipif(not WEED, reason=NO_WEED)
+def test_an_archive_in_a_bucket_is_copied_within_it_and_then_stands_alone(tmp_path):
+    whole, _ = recover(HERE / "0.6.0.tar.xz", tmp_path)
+    (tmp_path / "s3").mkdir()
+    with seaweedfs(tmp_path / "s3") as s3:
+        place = Place(at=f"s3://{BUCKET}/results", **msgspec.structs.asdict(s3))
+        store, named = place.open(), {"archive": msgspec.to_builtins(place)}
+        old = {str(path.relative_to(tmp_path / "archive")): path for path in tmp_path.glob("archive/b*/*")}
+        for key, path in old.items():
+            store.put(key, path.read_bytes())
+        (broker := tmp_path / "broker.toml").write_text(tomli_w.dumps(named))
+        (fleet := tmp_path / "bucket.toml").write_text(tomli_w.dumps({"brokers": named}))
+        order = recovering.Order(fleet, tmp_path / "first", True, [tmp_path / "fleet"], [str(broker)])
+        assert recovering.recover(order).runs == whole.runs
+        for key in old:
+            store.put(key, b"spoilt")
+        report = recovering.recover(order._replace(out=tmp_path / "second", stores=[tmp_path / "first"]))
+    assert (report.runs, report.lost) == (whole.runs, {})
