@@ -1,5 +1,7 @@
 # Which images are audited
 
+**Replaced in 0.7.0 by [two copies](two-copies.md).** This page says how it was before.
+
 ## The problem
 
 A step that is shown as saved must be right, and must stay. Rows after an image were saved at once, and [were not always right](bugs/884-an-image-that-goes-wrong-late.md).

@@ -1,5 +1,7 @@
 # Early second copies, compared before saving
 
+**Replaced in 0.7.0 by [two copies](two-copies.md).** This page says how it was before.
+
 Three bugs had one cause: most groups were computed a second time only after their last row was saved.
 
 - [2055](bugs/2055-the-default-vault-replays-from-zero.md): with the default vault, a dead host's state existed nowhere else.

@@ -1,5 +1,7 @@
 # Every run is computed twice
 
+**Replaced in 0.7.0 by [two copies](two-copies.md).** This page says how it was before.
+
 ## The problem
 
 A model can pass its probe and still not repeat itself: it reads the clock, or draws a seed that matters only with the scenario's parameters.

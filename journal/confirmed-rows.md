@@ -1,5 +1,7 @@
 # Only confirmed rows are saved
 
+**Replaced in 0.7.0 by [two copies](two-copies.md).** This page says how it was before.
+
 [Confirming snapshots](confirming-snapshots.md) chose to save a restored copy's rows at once, and to withhold them from results
 until an audit had given them too. That made `saved_step` say less than promise 1 does ([bug 7](bugs/007-unconfirmed-rows-were-saved.md)).
 

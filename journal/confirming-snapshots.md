@@ -1,5 +1,7 @@
 # A snapshot's rows are confirmed from step 0
 
+**Replaced in 0.7.0 by [two copies](two-copies.md).** This page says how it was before.
+
 The choice below, to save rows before they are confirmed, was [later reversed](confirmed-rows.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Computing pure groups once
 
+**Replaced in 0.7.0 by [two copies](two-copies.md).** Purity stays, but samples and `compute_once` are gone.
+
 A clock no longer makes a group impure: see [the run's clock](the-runs-clock.md).
 
 ## The problem

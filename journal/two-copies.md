@@ -1,0 +1,60 @@
+# A row is saved only once two copies have given it
+
+## The problem, and how we knew
+
+0.6.0 computed every run twice, but guessed when that was worth doing early: a group of over 1.2 s of CPU got an early
+second copy, saving waited for it for 2.5 s, and pure groups could get by with a sample. Whatever fell through those guesses was
+saved and served after one computation. That was bugs [20](bugs/020-unrepeated-rows-finished.md), 1644 and 2285, and a share of 113 and 2284.
+A review counted 32 bugs in the 830 lines of those guesses. [The earlier page](comparing-before-saving.md) argued that the rest could not be closed:
+a model with one seat would never save, and a late death would stop saving for a whole replay. Both objections assumed that a row is either saved or held in memory.
+
+## The rule
+
+Each group has a second copy from row 0, and a row is saved only once both have given it. Four small ideas carry it.
+
+**Lines.** A line is one computation from step 0, with whatever is restored from its snapshots. Each has its own series in the vault, and one vote:
+`Marks.given` says how far each line has come, and the second-highest entry is what may be saved. A copy keeps its line when its role changes.
+0.6.0 had a flag on each copy that said whether it still counted, set or cleared in nine places, and three bugs came from it. Now nothing can vote twice.
+
+**Drafts.** Rows that wait go to the log under another record kind. They free the hosts' and the master's memory, survive takeovers, and feed replays.
+No reader of results knows them.
+
+**Only an unbroken copy leads.** That is one from step 0, or from a pure image. Any other snapshot can only serve the second copy, where a wrong one can do nothing but differ.
+So the `confirmed` mark, audits and their handovers all went.
+
+**The third copy votes first.** The copy that differed is dropped, and a new line replays. Only if that sides with it is anything taken back, and then everything unsaved is.
+
+## Options
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Where do waiting rows live? | In memory, within the credit of 65,536 steps | A run with one seat could not pass that step. |
+| | As ordinary rows, with a mark for how far they count | Written once. But every reader, the judge, the archive and `recover` must heed the mark, and know rows that were replaced. One forgotten reader serves a wrong row. |
+| | **As drafts, appended again once agreed** | Chosen. No reader changed. It doubles the log only of runs that lag: with a second copy at hand, none is written. |
+| Who is rebuilt after a wrong first copy? | The stage and its readers, as in 0.6.0 | The wrong row is usually in a draft by then, with all other groups' rows, which their hosts have forgotten. That needs a second path. |
+| | **The whole run, from its saved step** | Chosen. It is one record, and then the code that builds a run after any takeover. It also covers row 0, which 0.6.0 could not mend. It is slower, for a fault that should be rare. |
+| May an impure restored copy lead? | Yes, and a later difference takes its rows back | Quickest after a death with one seat. But other suppliers' units would step on a flawed snapshot's rows, which 0.6.0 promised not to do. |
+| | **No** | Chosen. What is left is bug 4160: with one seat and a model that is not pure, a death waits for a replay. That replay counts as the second computation, so the run costs no more CPU. |
+| Where does the third copy go, with two hosts? | On the first copy's host | It would outvote the sound host whenever the faulty one errs every time. |
+| | **On the second's** | Chosen. A passing error is mended either way. A lasting one fails the run, which is right: two hosts cannot show which is wrong. |
+| What does `cancel` do with drafts? | End at once, and drop them | A run with one seat would lose every row. |
+| | **Compute them again first** | Chosen, for groups that are alone. A stall or a takeover ends it at once, so it cannot hang. |
+| Keep standby copies? | They began a rebuild 2.8 s before a silent host was given up | Deleted. The second copy is a better standby. A group that is alone loses those 2.8 s, and mostly had no seat for one. |
+| Keep the cohort, which read the log once for all late copies? | | Deleted: few copies are late now. |
+
+The code of the designs that lost is that of 43f5ffa3: `master/copies/{repeats,samples,trailing}.py`.
+
+## What it costs
+
+COSTS
+
+## What failed, and wrong guesses
+
+- **We feared the chain.** An earlier sketch made it three times slower. That sketch held every second copy a second behind. Now later stages read released rows and not agreed ones, so the wait is paid once and not at each stage, and contained models need none.
+- **A failure in a loop never ended.** The groups before the failing one must have its step agreed, as it may have read their rows. But a loop never releases that step. Second copies now take it once it is checked.
+- **A rebuilt copy that changes lines can leave the wrong line behind.** If the last row came before its replay was done, the run started a second copy in the line that already had every row, and waited for ever. The whole-system simulator found that in 5 of 340 seeds. A fuzzer of 2,600 simpler stories had not, as it had no run that was cancelled or failed.
+- **Parking a second copy that is ahead of a new master** cost a tick and a round trip before the first save. Its blocks now wait in the master instead.
+- **The vault would have dropped the image that a twin needs.** It keeps a line's newest two, and the survivor goes on during the 4 s of silence. So a paired group stores snapshots only up to its agreed step.
+- **A new master thought that the second line had no snapshots,** since its recorded progress was old, and replayed it from step 0.
+- **Two runs with one seat each deadlocked** when finished second copies kept their seats until all rows were saved.
+- **Draining a host replayed impure models from step 0,** once their images could no longer lead. Now the two copies swap roles, and the old one leaves as a second copy.
