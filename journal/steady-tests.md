@@ -17,6 +17,7 @@ What we got wrong:
 
 - The first gate held its run at step 1. A worker sends rows only when its slice ends, and with cheap steps it reads the clock once in 16. So the gate slows its last 50 steps.
 - We hoped that a gate need feed nothing. But a unit that has sent its last row is not recovered, so such a test shows no recovery.
+- Once every group had two copies, the gate needed `seats`. Without them a model with a shared folder has one copy, and its run saves nothing until the end.
 - A gate at step 0 keeps even row 0 from being saved.
 - A unit whose inputs had all come, short of the run's end, never heard what was saved, and so stored no snapshot (bug 4140). The test that waits for one moves its gate on in stages.
 

@@ -50,6 +50,7 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
             assert night.gate.step < example.steps
         until(lambda: in_vault("models"))
         night.fleet.kill("eastwork")
+        oldest_step = min(int(file.name.partition("-")[0]) for file in in_vault("snapshots"))
         fmu = tmp_path / "models" / "eastwork" / "cells_finest.fmu"
         original = fmu.read_bytes()
         with zipfile.ZipFile(fmu, "a") as archive:
@@ -60,7 +61,7 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
         night.gate.release()
 
         (run,) = night.client.wait(batch)
-        assert run.recoveries[-1].is_restore
+        assert run.recoveries[-1].from_step >= oldest_step > 0  # either copy may be restored, and then lead
         until(lambda: not in_vault("snapshots"))
         fmu.write_bytes(original)
         night.assert_matches_reference([run])
