@@ -19,7 +19,7 @@ def test_only_a_models_customers_learn_why_it_is_not_on_offer(lab):
         lab, "thermal"
     )
     assert "not built for its hosts' system" in (said := refusal(lab, "apple")) and "darwin" not in said
-    assert "not a co-simulation FMU" in refusal(lab, "unsolved")
+    assert "not an FMU that Convoy can load" in refusal(lab, "unsolved")
     assert refusal(lab, "closed") == refusal(lab, "absent").replace("absent", "closed")
 
 

@@ -26,7 +26,7 @@ static int set(const unsigned *at, size_t n, const double *from) { while (n--) *
 #define EITHER(two, three) int fmi2##two
 typedef int Flag;
 void *fmi2Instantiate(char *name, int kind) { m.phase = INSTANTIATED; return kind == 0 ? &m : NULL; }
-F(SetupExperiment)(void *c, int has, double tolerance, double start) { m.t = m.floor_t = start; return 0; }
+F(SetupExperiment)(void *c, int has, double tolerance, double start) { m.t = m.floor_t = start; return has ? ERROR : 0; }
 F(EnterInitializationMode)(void) { m.phase = INITIALISING; return 0; }
 F(NewDiscreteStates)(void *c, struct { int flags[5]; double next; } *e) {
     bool ends = false;

@@ -205,9 +205,12 @@ bool unit_instantiate(Loop *loop, Unit *unit, const char *library) {
     return unit_act(loop, unit, instantiate, NULL);
 }
 
+/* With Convoy's solver the tolerance is that solver's, and some models refuse to be told one. */
+static double told_tolerance(const Unit *unit) { return unit->solver ? 0 : unit->tolerance; }
+
 #define EXPERIMENT(name, Flag)                                                                                       \
-    CALL(name, (void *, Flag, double, double, Flag, double), unit->tolerance > 0, unit->tolerance, unit->start,      \
-         !isnan(unit->stop), isnan(unit->stop) ? 0 : unit->stop)
+    CALL(name, (void *, Flag, double, double, Flag, double), told_tolerance(unit) > 0, told_tolerance(unit),        \
+         unit->start, !isnan(unit->stop), isnan(unit->stop) ? 0 : unit->stop)
 
 bool unit_set_up(Loop *loop, Unit *unit) { return EXPERIMENT("SetupExperiment", int); }
 

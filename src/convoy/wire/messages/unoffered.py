@@ -6,7 +6,7 @@ _WORDS = {
     PREPARING: "its hosts are still preparing it",
     NEEDS_WINE: "it is built for Windows, and its hosts do not run Wine",
     NO_LIBRARY: "it is not built for its hosts' system",
-    UNUSABLE: "its file is not a co-simulation FMU that Convoy can load",
+    UNUSABLE: "its file is not an FMU that Convoy can load",
 }
 
 
