@@ -156,8 +156,16 @@ def measure(file, scheme, steps, limit_s, hook):
         world.models = {n: unpack(fmus / n[0] / f"{n[1]}.fmu", Path(world.folder, *n)) for n in names}
         world.interfaces = [
             Interface(
-                *n, m.sha256, platform_id(), m.fmi_version, m.inputs, m.outputs, m.parameters, scouts=True,
-                own_solver=m.own_solver, model_exchange=bool(m.exchange),
+                *n,
+                m.sha256,
+                platform_id(),
+                m.fmi_version,
+                m.inputs,
+                m.outputs,
+                m.parameters,
+                scouts=True,
+                own_solver=m.own_solver,
+                model_exchange=bool(m.exchange),
             )  # fmt: skip
             for n, m in sorted(world.models.items())
         ]

@@ -1,4 +1,5 @@
 """Loading and stepping FMUs. No broker or client imports it. The block loop and scouts are C, in `native`.
+So is Convoy's own solver for model exchange, which `native/solver.h` describes.
 
 Imports point down this list:
 

@@ -89,6 +89,12 @@ def test_a_state_that_loses_its_stiffness_is_not_held_still(start, slopes):
     assert y[5:] == pytest.approx(times(5), abs=1e-4)
 
 
+def test_nor_is_the_common_motion_of_two_that_stay_tightly_coupled(start):
+    pair = "dx[0] = 1e9 * (x[1] - x[0]) + (u ? 2e-3 : -1e7 * x[0]), dx[1] = 1e9 * (x[0] - x[1]);"
+    y, _ = run(start(states=2, slopes=pair), [0] * 5 + [1] * 5)
+    assert y[5:] == pytest.approx(1e-3 * times(5), abs=1e-7)
+
+
 @both_versions
 def test_a_balls_bounces_are_located_even_within_one_step(start, fmi):
     y, bounces = run(start(0.73, 0.5, fmi=fmi, **BALL), [0] * 4)
