@@ -166,7 +166,7 @@ def measure(file, scheme, steps, limit_s, hook):
                 scouts=True,
                 own_solver=m.own_solver,
                 model_exchange=bool(m.exchange),
-            )  # fmt: skip
+            )
             for n, m in sorted(world.models.items())
         ]
         for interface in {each.supplier: each for each in world.interfaces}.values():
