@@ -50,6 +50,7 @@ Stores of 0.6.0 name none, and are related by their first epoch or a shared batc
 - **Nobody could move under their old name.** Brokers took every batch's submitter, and every host that a log names, for a member whose key the register lacked. The simulator has no enrolment, so only the test on real processes showed it.
 - **A store that was cut short gave nothing, and exit status 0.** Of 400 randomly damaged copies of a real store, none crashed the command, but over 150 lost runs with only a note. SQLite refuses a file that is shorter than its header says, unless `writable_schema` is on.
   With that, 32 of 100 cut copies give their finished run, against 6. Any damage that may hide something is now listed as a loss.
+- **A lost table went unreported** if its batch had been archived and the archive was not given. Random histories found that in their first 45 seeds. After the fix, seeds 0 to 264 passed.
 - SQLite writes beside a database to read its write-ahead log. So a store that was not closed is copied first, and any other is opened as immutable.
 
 ## Cost
