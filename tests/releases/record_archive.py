@@ -1,4 +1,4 @@
-"""Packs an archive of the installed Convoy, with its broker's data, for test_archives.py:
+"""Packs an archive of Convoy 0.6.0, with its broker's data, for test_archives.py. It needs that release:
 
     PYTHONPATH=tests python tests/releases/record_archive.py tests/releases/archives/VERSION.tar.xz
 

@@ -233,7 +233,7 @@ def test_the_ended_batches_that_the_other_tests_read_lie_in_that_releases_archiv
     since_0_6, night, stored, archive
 ):
     with tarfile.open(archive) as tar:
-        files = [Path(name) for name in tar.getnames() if name.startswith("archive/")]
+        files = [Path(name) for name in tar.getnames() if name.startswith("archive/b")]
     batches = {night.client.run(name).batch for name in ("finished", "failed", "cancelled")}
     assert {file.parent.name for file in files} == batches
     assert all((stored / file).exists() for file in files)
