@@ -1,6 +1,7 @@
 """Runs that lose their own majority for good, while the directory keeps its own."""
 
 import pytest
+from sim.archive.world import ArchivingCluster
 from support import toys
 from support.front import OPERATOR, batch_of, ring
 from support.restores import cut, with_known_hosts
@@ -14,9 +15,9 @@ STEPS = 200
 LOST = ["b4", "b5"]
 
 
-def with_a_run_on_the_lost(seed=0, steps=STEPS, after_s=4):
+def with_a_run_on_the_lost(seed=0, steps=STEPS, after_s=4, **options):
     """Gives the cluster, a run that has b4 and b5 among its members, and its third member."""
-    cluster, _ = with_known_hosts(seed, brokers=5)
+    cluster, _ = with_known_hosts(seed, brokers=5, **options)
     while True:  # replicas are drawn by lot
         runs = cluster.submit([ring(steps)] * 4)
         for run in runs:
@@ -128,6 +129,20 @@ def test_a_new_master_goes_on_copying_where_the_last_one_stopped(monkeypatch):
     cluster[name].boot()
     new = successor_of(cluster, run)
     assert cluster.finish([new])[0].state == "finished" and cluster.rows(new) == toys.lockstep(ring(STEPS))
+
+
+def test_the_old_runs_log_is_not_archived_before_its_successor_has_begun(monkeypatch):
+    cluster, run, _ = with_a_run_on_the_lost(kind=ArchivingCluster)
+    lose(cluster)
+    with monkeypatch.context() as patch:
+        patch.setattr("convoy.broker.admission.admitter.Admitter._admit", lambda *_: None)
+        give_up(cluster)
+        cluster.finish([batch_of([run])])
+        cluster.run(60)
+    new = successor_of(cluster, run)
+    assert cluster.finish([new])[0].state == "finished" and cluster.rows(new) == toys.lockstep(ring(STEPS))
+    cluster.until(lambda: cluster["b1"].broker.cluster.directory.seal_of(run), 120)
+    assert cluster.rows(run)
 
 
 def test_a_run_that_was_cancelled_meanwhile_has_no_successor():
