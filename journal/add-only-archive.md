@@ -31,6 +31,7 @@ None of the losing options was built, so they have no numbers.
 A bucket may answer a listing with 200 and an error. obstore 0.12 takes any XML for a listing, so that reads as the listing's end, on any page.
 It shows no raw answer. Our own request would need our own signing, proxies and machine roles, or a presigned URL built from obstore's internals, and neither could be tried on AWS.
 So the cluster's marker is named to sort last, and prune and recovery believe a listing only if it got that far. The first name, `README`, sorted first, and would have proven only the first page.
+An older release's batch has no such file. Failing on its empty listing was wrong, as SeaweedFS keeps the folders of pruned batches, and that stopped every recovery. So prune and recovery name such a folder, and go on.
 Brokers' own listings need no proof, as they only write again what seems to be missing. Vaults still have [the flaw](bugs/4062-a-vaults-listing-can-end-early.md).
 
 ## What it costs and gains

@@ -124,7 +124,6 @@ def test_a_prune_that_could_not_finish_says_so_and_the_next_one_does(fault):  # 
         lambda query: query.get("prefix") == "cluster-a/",
         lambda query: "continuation-token" in query,
         lambda query: "delimiter" in query,
-        lambda query: query.get("prefix") == "b0000000002/",
     ],
 )
 def test_a_listing_that_answers_200_with_an_error_never_reads_as_empty(spoils):  # bug 4061
@@ -140,6 +139,20 @@ def test_a_listing_that_answers_200_with_an_error_never_reads_as_empty(spoils): 
         assert "its listing of" in pruning.prune(shelf, lambda: answer).error
         server.spoils = lambda query: False
         assert not pruning.prune(shelf, lambda: answer).error and server.objects == kept
+
+
+def test_an_old_folder_that_lists_no_file_is_reported_and_stops_nothing():
+    """SeaweedFS keeps the folder of a pruned batch, and that looks just like a listing that failed."""
+    batch, key = "b0000000001", f"b0000000001/rows-{'0' * 64}.zip"
+    answer = admin.Archives("a", [], [batch], [batch])
+    with serving() as server:
+        server.objects = {"cluster-a/readme.txt": b"1", "owner/given-to-a": b"", key: b""}
+        place = Place(at="s3://bucket", endpoint=server.endpoint, access_key_id="a", secret_access_key="b")
+        shelf, server.spoils = Shelf(place.open(), "a"), lambda query: query.get("prefix") == f"{batch}/"
+        assert contents.read([shelf]).unreadable == [batch]
+        assert pruning.prune(shelf, lambda: answer) == pruning.Pruned(unsure=[batch])
+        server.spoils = lambda query: False
+        assert pruning.prune(shelf, lambda: answer).deleted == [batch] and key not in server.objects
 
 
 def test_a_deletion_does_not_wait_for_an_unanswered_read_back(monkeypatch):  # bug 3590

@@ -34,7 +34,7 @@ class Contents:
 
     batches: dict[str, Found] = field(default_factory=dict)  # oldest first
     tombstones: set[str] = field(default_factory=set)  # also of batches that never reached the archive
-    unreadable: list[str] = field(default_factory=list)  # batches with files, but no intact index
+    unreadable: list[str] = field(default_factory=list)  # batches with a folder, but no intact index
 
     def is_deleted(self, name: str) -> bool:
         """Of a run's id, or a batch's."""

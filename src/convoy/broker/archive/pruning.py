@@ -26,6 +26,7 @@ class Pruned:
         default_factory=list
     )  # due, but of an older release, and not ours to prune
     unknown: list[str] = field(default_factory=list)  # batches and tombstones that the cluster did not write
+    unsure: list[str] = field(default_factory=list)  # due, with an old folder that listed no file
     error: str | None = None  # why there may be more to remove
 
 
@@ -54,7 +55,10 @@ def _prune(shelf: Shelf, ask: Callable[[], Archives], dry_run: bool, pruned: Pru
             continue
         try:
             doomed = _doomed(own.get(batch, set()), is_deleted)
-            old_doomed = _doomed(shelf.old_listing(batch), is_deleted) if batch in old else []
+            old_listing = shelf.old_listing(batch) if batch in old else set()
+            if batch in old and not old_listing:
+                pruned.unsure.append(batch)
+            old_doomed = _doomed(old_listing, is_deleted)
             if old_doomed and not is_heir:
                 pruned.not_adopted.append(batch)
                 old_doomed = []

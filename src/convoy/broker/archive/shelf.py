@@ -127,12 +127,8 @@ class Shelf:
         return sorted(filter(_is_batch, folders))
 
     def old_listing(self, batch: str) -> set[str]:
-        """Of one of the `old_batches`, which has a folder, and so some file."""
-        if not (names := self._names(batch)):
-            raise OSError(
-                f"its listing of {batch} shows no file; try again, or remove that folder if it is empty"
-            )
-        return names
+        """Nothing proves it whole, and some servers keep empty folders. So callers report an empty one."""
+        return self._names(batch)
 
     def heirs(self) -> set[str]:
         """The clusters that the old batches were given to: one at most, unless two operators raced."""

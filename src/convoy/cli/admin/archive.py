@@ -106,6 +106,11 @@ def _explain(name: str, pruned: pruning.Pruned) -> None:
             f"{name}: what Convoy 0.6.0 or older archived of {listed(pruned.not_adopted)} stays, unless "
             "`convoy archive adopt` gives it to this cluster"
         )
+    if pruned.unsure:
+        complain(
+            f"{name}: the old folders {listed(pruned.unsure)} listed no file. If that was a server's error, "
+            "the next prune takes their files. If they are empty, you may remove them"
+        )
     if pruned.unknown:
         complain(
             f"{name}: this cluster did not write {listed(pruned.unknown)}, so a copy of its brokers may be "
