@@ -109,7 +109,7 @@ def test_nor_a_killed_process_while_other_workers_keep_theirs(lab, solvers, gene
     pairs = []
     for name in "other", "run":
         run = lab.submit(lab.scenario(name, {"a": ("m", "parameters.gain = 2")}, stop=10_000))
-        lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+        lab.wait(run, lambda status: (status.get("computed_step") or 0) > 0)
         pairs.append(solvers.started()[-1])
     (_, others), (worker, solver) = pairs
     assert {others, solver} <= solvers.alive()
@@ -126,7 +126,7 @@ def test_nor_a_killed_process_while_other_workers_keep_theirs(lab, solvers, gene
 def test_nor_a_host_of_a_fleet_whose_processes_are_all_killed_at_once(lab, solvers, command):
     lab.up()
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}, stop=10_000))
-    lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    lab.wait(run, lambda status: (status.get("computed_step") or 0) > 0)
     assert solvers.alive()
     lab.fleet(*command)
     until(lambda: not solvers.alive())
