@@ -50,8 +50,8 @@ def test_the_journal_lists_every_page():
     assert [page for page in pages if f"({page})" not in index] == []
 
 
-def test_the_readme_lists_every_bug_that_is_expected_to_fail():
-    cells = re.findall(r"(?m)^\| ([\d, ]+) \|", prose(ROOT / "README.md"))
+def test_the_known_issues_list_every_bug_that_is_expected_to_fail():
+    listed = re.findall(r"(?m)(?:^\| |\()([\d, ]+)(?: \||\))", prose(ROOT / "docs/known-issues.md"))
     texts = (path.read_text() for path in ROOT.glob("tests/**/*.py"))
     expected = {number for text in texts for number in re.findall(r'reason=f?"bug (\d+)', text)}
-    assert expected and expected <= set(re.findall(r"\d+", " ".join(cells)))
+    assert expected and expected <= set(re.findall(r"\d+", " ".join(listed)))
