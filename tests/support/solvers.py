@@ -68,7 +68,7 @@ def two_runs(lab, start):
     """The first holds still, half way, until the second has finished. Gives the values of each."""
     gate = lab.write("gate", "")
     model(lab, start, step=f'while (R[3] == 2 && t > 0.5 && !access("{gate}", F_OK)) usleep(9999);')
-    lab.up(more=OWN + "cores = 4")
+    lab.up(more=OWN + "cores = 4\ndefaults.seats = 9")
     first = lab.submit(lab.scenario("a", {"a": ("m", "parameters.gain = 2")}))
     lab.wait(first, lambda status: status["state"] == "running" and status["saved_step"] >= 0)
     second = lab.columns(lab.submit(lab.scenario("b", {"a": ("m", "parameters.gain = 7")})))

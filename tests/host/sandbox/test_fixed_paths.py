@@ -85,7 +85,7 @@ def test_a_rebuilt_unit_finds_neither_the_lock_nor_the_spool_of_the_killed_one(l
         step=f"""R[2] = grow("/var/tmp/{name}"), usleep(30000 * (R[3] > 1));
             while (R[3] > 1 && m->s.k == 8 && !access("{gate}", F_OK)) usleep(10000);""",
     )
-    lab.up()
+    lab.up(more="defaults.seats = 9")
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}))
     lab.wait(run, lambda status: status["saved_step"] not in (None, -1))
     lab.fleet("kill", "s-1")

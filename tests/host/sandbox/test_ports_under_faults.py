@@ -131,7 +131,7 @@ def test_a_unit_that_moves_on_its_machine_does_not_find_its_port_in_use(lab):  #
     step = f'R[2] = R[9]; if (R[3] == 2 && !access("{lab.write("gate", "")}", F_OK)) usleep(20000);'
     start = "R[9] = R[3] * on_port(5000, R[3]);"
     lab.fmu("m", [U, Y, GAIN], top=SOLVER, leave=start, step=step)
-    lab.up(hosts=2, more=OWN + "cores = 4")
+    lab.up(hosts=2, more=OWN + "cores = 4\ndefaults.seats = 9")
     run = lab.submit(lab.scenario("run", {"a": TWO, "b": SEVEN}, [("a.y", "b.u")], stop=1000))
     host = lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)["units"]["b"]["host"]
     assert not lab.convoy("host", "drain", "--config", lab.dir / f"nodes/{host}/host.toml").returncode
