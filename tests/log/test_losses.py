@@ -49,6 +49,7 @@ def test_a_halt_ends_by_itself_and_nothing_is_lost_if_a_real_disk_turns_up(found
     for name in "abc":
         cluster[name].was_saved(DIRECTORY, (cluster.checker.truth[DIRECTORY].epoch, index))
     assert_halted(cluster, "a and b came back", DIRECTORY)
+    assert cluster["a"].own_batch().is_provisional, "or sweeping would make the real disk look old"
     for name in found:
         cluster.restart(name, disk=real[name])
     assert cluster.save(DIRECTORY) > index

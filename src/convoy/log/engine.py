@@ -253,6 +253,10 @@ class Engine:
         self._state.outbox.store_ledger(self._state.ledger)
         self._review_all()
 
+    def own_batch(self) -> Batch:
+        """An empty one, for a commit that the shell makes for itself. Call `note_own_commit` afterwards."""
+        return Batch([], {}, None, is_provisional=not self._merge.has_voice)
+
     def note_own_commit(self) -> None:
         """The shell has made one for itself. Were it not claimed, the loss of as many would not show."""
         self._state.peers.note_commit(is_claimed=self._merge.has_voice)

@@ -137,7 +137,7 @@ class DiskDriver:
         due_s = 0.0
         while True:
             if self._disk.litter and self._batches.empty():
-                await self._commit(Batch([], {}, None))
+                await self._commit(self.logs.own_batch())
                 self.logs.note_own_commit()
             else:
                 await self._commit(await self._batches.get())
