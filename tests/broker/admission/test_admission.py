@@ -128,13 +128,13 @@ def test_a_pause_frees_the_hosts_and_seats_of_a_run_under_way_which_later_queues
         cluster.start_host(f"{supplier}-1", toys.interface(supplier), seats=1)
     cluster.run(6)
     first, second = ([cluster.demand(cluster.submission([scenario], scouts=False)).runs[0].id] for _ in "12")
-    cluster.until(lambda: cluster.status(first)[0].saved_step > 20)
+    cluster.until(lambda: cluster.status(first)[0].computed_step > 20)
     cluster.demand(rq.Pause(batch_of(first)))
     if fails_over:
         reboot(cluster, [cluster.status(first)[0].master])
-    cluster.until(lambda: cluster.status(second)[0].saved_step > 20)
+    cluster.until(lambda: cluster.status(second)[0].computed_step > 20)
     (paused,) = cluster.status(first)
-    assert paused.state == "queued" and paused.saved_step < 200 and "has paused" in paused.notes[0]
+    assert paused.state == "queued" and paused.computed_step < 200 and "has paused" in paused.notes[0]
     assert {t.place.run for host in cluster.hosts.values() for t in host.agent.copies.values()} == {*second}
     cluster.demand(rq.Pause(batch_of(first), resumes=True))
     cluster.run(2)

@@ -137,7 +137,7 @@ def test_a_run_that_takes_the_only_seat_as_its_master_dies_blocks_no_other(
             return copy
 
         monkeypatch.setattr(Roster, "reserve", reserve)
-        monkeypatch.setattr(Opening, "take_record", lambda _: None)
+        monkeypatch.setattr(Opening, "take_places", lambda _: None)
     copies = cluster.hosts["birch-2"].agent.copies
     runs = cluster.submit([ring(10)] * 9)
     assert cluster.clock.run_until(lambda: copies, 10, 0.002)

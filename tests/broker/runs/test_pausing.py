@@ -16,8 +16,13 @@ SCENARIO = ring(1500)
 
 def under_way(cluster, scenario=SCENARIO):
     [run] = cluster.submit([scenario])
-    cluster.until(lambda: status(cluster, run).saved_step > 20)
+    cluster.until(lambda: status(cluster, run).saved_step > 20 or is_alone_beyond(cluster, run, 20))
     return run
+
+
+def is_alone_beyond(cluster, run, step):
+    now = status(cluster, run)
+    return now.computed_step > step and any("only one instance" in note for note in now.notes)
 
 
 def status(cluster, run):

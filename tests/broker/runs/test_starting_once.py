@@ -29,13 +29,13 @@ def held_up(cluster, host):
 
     send, host.send = host.send, keep_later_rows
     [run] = cluster.submit([SCENARIO])
-    cluster.until(lambda: cluster.status([run])[0].saved_step in (0, 1))
+    cluster.until(lambda: cluster.status([run])[0].computed_step in (0, 1))
     cluster.run(0.5)
     host.send = send
     return run
 
 
-def test_a_resumed_run_does_not_start_a_group_whose_rows_are_all_saved():  # bug 2262
+def test_a_resumed_run_does_not_start_a_group_whose_rows_are_all_stored(one_copy_at_a_time):  # bug 2262
     def hold_up_the_second_copy(broker, message):
         if not (len(starts) == 2 and isinstance(message, Outputs)):
             send(broker, message)
@@ -43,7 +43,7 @@ def test_a_resumed_run_does_not_start_a_group_whose_rows_are_all_saved():  # bug
     cluster, host, starts = with_one_host()
     send, host.send = host.send, hold_up_the_second_copy
     [run] = cluster.submit([SCENARIO])
-    cluster.until(lambda: len(starts) == 2 and cluster.status([run])[0].saved_step == 100)
+    cluster.until(lambda: len(starts) == 2 and cluster.status([run])[0].computed_step == 100)
     cluster.demand(rq.Pause(batch_of([run])))
     cluster.until(lambda: not host.agent.copies)
     assert cluster.status([run])[0].state == "queued"

@@ -156,9 +156,7 @@ class Seconds:
             drawn = self._with_room(slot, self._draw(slot))
             hosts = drawn or self._with_room(slot, self._hosts.candidates(slot.marks.group))
             slot.is_alone = not hosts
-            self._reserve(
-                slot, hosts, urgent=slot.marks.agreed > 0 and not self._hosts.ration(slot.marks.group)
-            )
+            self._reserve(slot, hosts)
 
     def _with_room(self, slot: Slot, hosts: list[Host]) -> list[Host]:
         """Those on which one more copy of the group would be in nobody's way.
