@@ -4,7 +4,8 @@ Only there does it have its run's clock. And a unit that needs a process to itse
 heap, which outside a runner hold what Python has left.
 
 A host knows from its probe which models are contained. Here each is tried, and one that reaches outside its
-runner is computed as an open one from step 0, as a host would do it.
+runner is computed as an open one from step 0, as a host would do it. The second computation shows whether a
+runner changes a model's rows. Without that, only a probe can.
 """
 
 import os
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
 from convoy.fmi.package.model import Model
+from convoy.fmi.probe.qualify import probe
 from convoy.fmi.run import contained, progress
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.unit_process import Remote
@@ -56,13 +58,29 @@ class InRunner:
         return call
 
 
+def _with_images(model: Model) -> Model:
+    """`--once` has cleared that."""
+    return replace(model, access=replace(model.access, images=True))
+
+
+def _needs_runner(model: Model) -> bool:
+    could_tell = bool(model.may_read_clock or model.own_process)
+    return could_tell and not model.is_known_open and not contained.obstacle(_with_images(model))
+
+
+def probed(model: Model) -> Model:
+    """Of a model that is computed only once: it knows whether a host would give it a runner."""
+    if model.access.images or not _needs_runner(model):
+        return model
+    return replace(model, is_known_open=probe(_with_images(model)).images_problem is not None)
+
+
 def preferring_runners(make_open: Make, open_builds: set[str]) -> Make:
     """`open_builds` has the SHA-256 of each model that is known to be open, and gets those that are found."""
 
     def make(spec: GroupSpec, models: list[Model], folder: Path, fd: int, care: Care) -> Group | Remote:
-        model = replace(models[0], access=replace(models[0].access, images=True))  # `--once` has cleared that
-        could_tell = model.may_read_clock or model.own_process
-        if could_tell and model.sha256 not in open_builds and not contained.obstacle(model):
+        model = models[0]
+        if _needs_runner(model) and model.sha256 not in open_builds:
             try:
                 group = contained.ContainedGroup(spec, models, folder, os.dup(fd), care)
                 return cast(Group, InRunner(group, model.sha256))

@@ -19,6 +19,7 @@ from convoy.fmi.package.model import Access, Model
 from convoy.fmi.package.platform import platform_id
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.sandbox import confinement
+from convoy.reference.in_runners import probed
 from convoy.reference.process import HANG_TIMEOUT_S, Counted, blocks, find_stop
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.interface import Interface
@@ -96,6 +97,7 @@ def _resolved(
     }
     for model in models.values():
         confinement.require(model)
+    models = {name: probed(model) for name, model in models.items()}
     plans = resolve_all(scenarios, [_interface(name, model) for name, model in models.items()])
     return plans, {model.sha256: model for model in models.values()}
 

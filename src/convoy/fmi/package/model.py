@@ -112,6 +112,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     needs_tool: bool = False
     own_process: str | None = None  # why no other unit may be in the process of one of its units
     may_read_clock: bool = False  # by its code. Only in a runner is that clock the run's
+    is_known_open: bool = False  # `convoy reference` has probed it, and a host would give it no runner
     uses_events: bool = False
     discrete: tuple[str, ...] = ()  # set only when they change, and then in event mode if it uses that
     version: str = ""
