@@ -160,6 +160,8 @@ class Run:
     def _give_up_places(self) -> None:
         if self.opening:
             self.opening.start_over()
+        elif self._is_cancelled:
+            self.end("cancelled")
         else:
             self._record_pause()
             self.roster.release_all()

@@ -149,9 +149,10 @@ class Reader:
         logs, run, place = self._logs, question.run, question.place
         if not logs.holds(run) or logs.last_mark(run, Kind.ROWS) < 0:
             return None
-        if logs.last_mark(run, Kind.EXCHANGE) < 0:
+        if (newest := logs.last_mark(run, Kind.EXCHANGE)) < 0:  # any earlier one was taken back
             return b""
-        records = logs.read(run, Kind.EXCHANGE_PART if place else Kind.EXCHANGE, max(place - 1, 0), 1)
+        kind, mark = (Kind.EXCHANGE_PART, place - 1) if place else (Kind.EXCHANGE, newest)
+        records = logs.read(run, kind, mark, 1)
         return records[0].data if records else None
 
     async def read_rows(self, question: ReadRows) -> Rows | None:
