@@ -98,7 +98,7 @@ def main() -> None:
     parser.add_argument("--at", type=int, default=150_000, help="about the step of the death")
     parser.add_argument("--work", type=int, default=400_000, help="multiplications in a step")
     parser.add_argument("--finish", action="store_true", help="wait for the second computation too")
-    parser.add_argument("--pure", action="store_true", help="keep no log, so that images need no audit")
+    parser.add_argument("--pure", action="store_true", help="keep no log, so that images are pure")
     parser.add_argument("--second", action="store_true", help="have the second host there all along")
     parser.add_argument("--replay", action="store_true", help="take no snapshots of either kind")
     options = parser.parse_args()

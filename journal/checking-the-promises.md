@@ -31,7 +31,7 @@ order to drive them, and the rest only to explain failures and to plant bugs.
 | refusals hold | A refused submission or deletion takes effect. |
 | runs finish | A run fails, or after healing makes no progress for 120 s. |
 | results say what they are | A whole result lacks rows, or a manifest or digest is wrong. |
-| snapshots are confirmed | A saved row is withheld, or a restored unit's run finishes with no replay from step 0 since the restore. |
+| rows are confirmed | A saved row is withheld, a unit gives new rows from a snapshot that is no pure image, or a run finishes with steps that were computed only once. |
 | changes name their makers | A run does not say who submitted or cancelled it. |
 | scouts keep in bounds | A run has scouts against its will, or one disagrees with its unit. |
 | deletions hold | A deleted batch goes on, or is listed in the end. |

@@ -25,16 +25,16 @@ def test_customers_whose_runs_are_all_cancelled_or_deleted_raise_no_false_alarm(
     assert_promises_kept(tmp_path)
 
 
-def test_a_run_finishes_after_a_restore_and_its_audit(tmp_path):  # bug 3252
-    def is_audited_after_a_kill():
-        """Not if the run was all but over, or a replay overtook the restore."""
+def test_a_run_finishes_after_its_second_copy_has_stood_in(tmp_path):  # bug 3252
+    def stands_in_after_a_kill():
+        """Not if the run was all but over."""
         running = faults.customers.running
         run = until(lambda: [each for each in running() if has_restorable_snapshot(tmp_path, each)])[0]
-        faults.outage(Random(1), 0.0, ["driveline-1", "driveline-2"], "kill")  # any early copy's host too
+        faults.outage(Random(1), 0.0, [run.units["motor"].host], "kill")
         with Client(faults.fleet.profile) as client:
-            return any(each.needs_audit for each in client.wait(run.id)[0].recoveries)
+            return any(each.stood_in for each in client.wait(run.id)[0].recoveries)
 
     options = Options("demo", runs=1, steps=1500, open_runs=1, cancels=False, scoutless=0, images=False)
     with stage(tmp_path, options) as faults:
-        until(is_audited_after_a_kill, 400)
-    assert assert_promises_kept(tmp_path)["runs finished after an audit"]
+        until(stands_in_after_a_kill, 400)
+    assert assert_promises_kept(tmp_path)["runs finished after a second copy stood in"]

@@ -347,7 +347,6 @@ def a_scout_disagrees(record, _):
 
 
 def a_finished_run_withholds_rows(record, _):
-    finished(record).recoveries += [Rebuild("east", 100, 200), Rebuild("east", 0, 300)]
     finished(record).confirmed_step = 300
 
 
@@ -357,35 +356,24 @@ def rows_are_withheld_without_a_snapshot(record, _):
     run.confirmed_step = run.saved_step - 1
 
 
-def a_restored_unit_is_never_replayed(record, _):
-    finished(record).recoveries.append(Rebuild("east", 100, 200))
-    finished(record).moves.append(Rebuild("west", 0, 900))
+def a_models_own_saved_state_gives_new_rows(record, _):
+    finished(record).moves.append(Rebuild("east", 100, 200))
 
 
-def an_impure_image_is_never_audited(record, _):  # bug 884
-    finished(record).recoveries.append(Rebuild("east", 100, 200, from_image=True))
+def an_impure_image_gives_new_rows(record, _):  # bugs 884 and 3250
+    finished(record).moves.append(Rebuild("east", 100, 200, from_image=True))
 
 
-def a_pure_image_that_ceased_to_be_so_is_never_audited(record, _):  # bug 3250
-    finished(record).recoveries.append(Rebuild("east", 100, 200, from_image=True, is_pure=True))
+def an_impure_image_gives_the_last_rows(record, _):  # bug 3250
+    finished(record).moves.append(Rebuild("east", 100, finished(record).steps, from_image=True))
 
 
-def an_impure_image_gave_the_last_rows_and_is_never_audited(record, _):  # bug 3250
-    finished(record).recoveries.append(Rebuild("east", 100, finished(record).steps, from_image=True))
+def a_later_replay_does_not_make_up_for_a_restore(record, _):
+    finished(record).moves += [Rebuild("east", 100, 200, number=1), Rebuild("east", 0, 210, number=2)]
 
 
-def an_impure_image_denies_that_it_needs_an_audit(record, _):
-    finished(record).recoveries.append(Rebuild("east", 100, 200, from_image=True, needs_audit=False))
-
-
-def a_restored_unit_was_replayed_only_before(record, _):
-    finished(record).moves.append(Rebuild("east", 0, 210, number=1))
-    finished(record).recoveries.append(Rebuild("east", 100, 200, number=2))
-
-
-def rows_are_withheld_during_an_audit(record, _):
-    rows_are_withheld_without_a_snapshot(record, _)
-    running_statuses(record)[-1][1].recoveries.append(Rebuild("east", 1, 1))
+def a_run_finishes_before_its_second_computation(record, _):
+    finished(record).repeated_step -= 1
 
 
 def more_is_saved_than_computed(record, _):
@@ -496,15 +484,13 @@ def a_host_listens(record, _):
         (a_manifest_names_another_build, "results say what they are"),
         (scouts_run_against_the_customers_will, "scouts keep in bounds"),
         (a_scout_disagrees, "scouts keep in bounds"),
-        (a_finished_run_withholds_rows, "snapshots are confirmed"),
-        (rows_are_withheld_without_a_snapshot, "snapshots are confirmed"),
-        (a_restored_unit_is_never_replayed, "snapshots are confirmed"),
-        (an_impure_image_is_never_audited, "snapshots are confirmed"),
-        (a_pure_image_that_ceased_to_be_so_is_never_audited, "snapshots are confirmed"),
-        (an_impure_image_gave_the_last_rows_and_is_never_audited, "snapshots are confirmed"),
-        (an_impure_image_denies_that_it_needs_an_audit, "snapshots are confirmed"),
-        (a_restored_unit_was_replayed_only_before, "snapshots are confirmed"),
-        (rows_are_withheld_during_an_audit, "snapshots are confirmed"),
+        (a_finished_run_withholds_rows, "rows are confirmed"),
+        (rows_are_withheld_without_a_snapshot, "rows are confirmed"),
+        (a_models_own_saved_state_gives_new_rows, "rows are confirmed"),
+        (an_impure_image_gives_new_rows, "rows are confirmed"),
+        (an_impure_image_gives_the_last_rows, "rows are confirmed"),
+        (a_later_replay_does_not_make_up_for_a_restore, "rows are confirmed"),
+        (a_run_finishes_before_its_second_computation, "rows are confirmed"),
         (more_is_saved_than_computed, "statuses make sense"),
         (nobody_submitted_a_run, "changes name their makers"),
         (nobody_cancelled_a_run, "changes name their makers"),

@@ -12,20 +12,20 @@ from convoy.checker.record import Record
 from convoy.checker.victims import Victims
 
 SCENARIO = 'step = 1\nstop = 100\n[units.u]\nmodel = "ash/toy"\n'
-RESTORED, REPLAYED = Rebuild("u", 3, 5, number=1), Rebuild("u", 0, 5, number=2)
+REPLAYED = Rebuild("u", 0, 5, number=2)
 
 
-def halted(tmp_path, hosts, faults=(), computes=False, **fields):
+def halted(tmp_path, hosts, faults=(), computes=False, **cluster):
     """Which runs break the rule. Each has one unit on one of these hosts, and saves nothing for a minute."""
     names = [f"run{number}" for number in range(len(hosts))]
     (tmp_path / "scenarios").mkdir()
     (tmp_path / "scenarios/s.toml").write_text(SCENARIO)
-    suppliers = {"ash-1": "ash", "ash-2": "ash"}
-    setup = Setup(tag="t", brokers=["b"], hosts=suppliers, replicas=1, all_faults_recorded=True)
+    suppliers = {"ash-1": "ash", "ash-2": "ash", "birch-1": "birch"}
+    setup = Setup(tag="t", brokers=["b"], hosts=suppliers, replicas=1, all_faults_recorded=True, **cluster)
     events = [Submit(asked_s=0, answered_s=0, key="k", scenarios=dict.fromkeys(names, "s.toml")), *faults]
     for at_s in range(1, 60):
         runs = [
-            Run(name, name, "b", "running", 5, 100, units={"u": UnitOnHost("ash/toy", host)}, **fields)
+            Run(name, name, "b", "running", 5, 100, units={"u": UnitOnHost("ash/toy", host)})
             for name, host in zip(names, hosts, strict=True)
         ]
         for run in runs:
@@ -41,17 +41,30 @@ def paused_worker(shared=False, copies=None, began_s=0):
 
 
 @pytest.mark.parametrize(
-    ("rebuilds", "computes", "goes_on"),
+    ("cluster", "fault", "computes", "goes_on"),
     [
-        ({"recoveries": [RESTORED]}, True, True),
-        ({"recoveries": [RESTORED]}, False, False),
-        ({}, True, False),
-        ({"recoveries": [REPLAYED]}, True, False),
-        ({"recoveries": [RESTORED], "moves": [REPLAYED]}, True, False),
+        ({}, None, True, False),
+        ({"seats": 1}, None, True, True),
+        ({"seats": 1}, None, False, False),
+        ({}, ("ash-2", "outage"), True, True),
+        ({}, ("ash-2", "outage"), False, False),
+        ({}, ("ash-2", "drain"), True, False),
+        ({}, ("birch-1", "outage"), True, False),
+        ({"all_pure": True}, ("ash-2", "outage"), True, False),
+        ({"all_pure": True}, ("ash-2", "worker"), True, True),
     ],
 )
-def test_computed_steps_count_only_while_a_restore_is_under_way(tmp_path, rebuilds, computes, goes_on):
-    assert halted(tmp_path, ["ash-1"], computes=computes, **rebuilds) == ([] if goes_on else ["run0"])
+def test_computed_steps_count_only_for_want_of_a_second_copy(tmp_path, cluster, fault, computes, goes_on):
+    faults = [outage(fault[0], 1, 2, effect=fault[1])] if fault else []
+    assert halted(tmp_path, ["ash-1"], faults, computes, **cluster) == ([] if goes_on else ["run0"])
+
+
+@pytest.mark.parametrize(("stands_from_s", "kept"), [(30, True), (100, False)])
+def test_computed_steps_cease_to_count_once_the_run_has_saved_again(tmp_path, stands_from_s, kept):
+    def status_at(at_s):
+        return {"saved_step": standing(stands_from_s, 60)(at_s), "computed_step": at_s}
+
+    assert keeps_the_rule(tmp_path, status_at, [outage("ash-2", 30, 31)]) == kept
 
 
 def test_a_paused_worker_excuses_one_run_of_its_host(tmp_path):
@@ -236,13 +249,13 @@ def test_the_second_computation_gets_its_models_time_to_start_and_no_more(tmp_pa
     assert keeps_the_rule(tmp_path, status_at) == kept
 
 
-@pytest.mark.parametrize(("until_s", "kept"), [(95, True), (105, False)])
-def test_the_audit_of_a_restore_is_a_start_of_its_own(tmp_path, until_s, kept):
+@pytest.mark.parametrize(("until_s", "kept"), [(70, True), (80, False)])
+def test_a_second_copy_that_is_lost_after_the_last_step_gets_one_start(tmp_path, until_s, kept):
     def status_at(at_s):
-        rebuilds = {"recoveries": [RESTORED] * (at_s >= 62), "moves": [REPLAYED] * (at_s >= until_s)}
-        return {"saved_step": standing(30, until_s - 30)(at_s), **rebuilds}
+        saved_step = standing(30, until_s - 30)(at_s)
+        return {"saved_step": saved_step, "repeated_step": saved_step, "computed_step": 1000}
 
-    assert keeps_the_rule(tmp_path, status_at, [outage("ash-1", 30, 31)]) == kept
+    assert keeps_the_rule(tmp_path, status_at, [outage("ash-2", 30, 31)]) == kept
 
 
 @pytest.mark.parametrize(

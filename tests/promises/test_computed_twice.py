@@ -16,8 +16,21 @@ def test_a_model_that_draws_a_seed_which_no_probe_sees_fails_its_run(lab):
     )
     lab.up()
     status = lab.wait(lab.submit(lab.scenario("run", {"a": ("sensor", "parameters = { noise = 0.5 }")})))
-    assert (status["state"], status["saved_step"]) == ("failed", status["steps"])
+    assert status["state"] == "failed" and status["saved_step"] <= 6  # no row with noise
     assert status["error"].startswith('Unit "a" (s/sensor) does not repeat itself')
+
+
+@pytest.mark.parametrize("policy", ["", "policy.m.warnings = false"], ids=["default", "kept at home"])
+def test_a_model_whose_warnings_vary_fails_its_run_unless_they_stay_at_home(lab, policy):  # bug 2285
+    step = "R[2] += h; if (R[3] > 1 && m->s.k > 6) { getrandom(&N[0], 4, 0); return N[0] & 1; }"
+    lab.fmu("m", [Y, var("gain", 3, "parameter", 1)], top="#include <sys/random.h>", step=step)
+    lab.up(more=policy)
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}, step=1, stop=300))
+    status = lab.wait(run)
+    if policy:
+        assert lab.columns(run)["a.y"] == list(range(301)) and not status["warnings"]
+    else:
+        assert status["state"] == "failed" and "add `warnings = false`" in status["error"]
 
 
 def test_an_open_model_that_reads_the_clock_fails_the_run_in_which_another_supplier_was_cut_off(lab):
@@ -55,7 +68,7 @@ def test_a_host_that_dies_late_costs_no_replay_from_step_0(lab):
         R[2] += h * (1 - R[2]);
         if (R[3] == 2 && R[2] == h) {{ FILE *f = fopen("{starts}", "a"); fputc('.', f); fclose(f); }}"""
     lab.fmu("plant", [Y, var("gain", 3, "parameter", 1)], top="#include <time.h>", step=step)
-    lab.up(hosts=2, more="exact_state = true")
+    lab.up(hosts=2, more="exact_state = true\ndefaults.seats = 4")
     run = lab.submit(lab.scenario("run", {"x": ("plant", "parameters = { gain = 2 }")}, step=0.01, stop=240))
     before = lab.wait(run, lambda status: (status.get("repeated_step") or 0) >= 12_000)
     assert starts.read_text() == ".."

@@ -56,17 +56,16 @@ def by_groups(plan, lab, random):
         at, first = marks.index, marks.real + 1
         if (count := min(marks.limit(), plan.steps, first + random.randrange(20)) - marks.real) > 0:
             inputs = sheet.inputs(at, first, count)
-            exact.take(
-                marks, count, groups[at].advance(inputs, count, math.inf)[1], digest(first, inputs), False
-            )
+            exact.take(marks, count, groups[at].advance(inputs, count, math.inf)[1], digest(first, inputs))
             exact.check(marks)
         if random.random() < 0.02:
             groups[at].save(lab.folder / "state")
             groups[at] = made(marks.group.spec)
             groups[at].start()
             groups[at].restore(lab.folder / "state")
-        yield sheet.whole(exact.saved_step + 1, exact.released() - exact.saved_step)
-        exact.note_saved(exact.released())
+        released = exact.ready_step()
+        yield sheet.whole(exact.saved_step + 1, released - exact.saved_step)
+        exact.note_saved(released)
 
 
 @pytest.mark.parametrize("seed", range(25))

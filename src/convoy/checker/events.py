@@ -35,6 +35,7 @@ class Setup(Event, kw_only=True):
     notes_priorities: bool = False
     began_empty: bool = False  # no host held a unit, so nobody else seems to use the cluster
     seats: int | None = None  # of each model
+    all_pure: bool = False  # every model has pure images, so saving goes on while a lost copy is replayed
     start_s: dict[str, float] = {}  # how long the models that are built to start slowly take
     sites: dict[str, str] = {}  # each broker's
     logs_follow_sites: bool = False  # none had yet to move, so none should have a majority in one of three
@@ -64,7 +65,6 @@ class Rebuild(Struct):
     from_image: bool = False
     is_pure: bool = False
     stood_in: bool = False
-    needs_audit: bool = True  # unless the status denies it
 
     @property
     def is_restore(self) -> bool:
@@ -103,20 +103,9 @@ class Run(Struct, omit_defaults=True):
     cancelled_by: str | None = None
 
     @property
-    def restored_units(self) -> set[str]:
-        """Those whose latest rebuild was from a snapshot, so that it lacks its audit.
-
-        An image needs none while it stays pure, or if it was restored as the last row came and gave no row.
-        """
-
-        def is_exempt(each: Rebuild) -> bool:
-            return each.from_image and (each.is_pure or each.to_step == self.steps) and not each.needs_audit
-
-        rebuilds = sorted([*self.recoveries, *self.moves], key=lambda each: each.number)
-        latest = {
-            each.unit: each for each in rebuilds if not (is_exempt(each) and each.to_step == self.steps)
-        }
-        return {unit for unit, each in latest.items() if each.is_restore and not is_exempt(each)}
+    def is_computed(self) -> bool:
+        """Whether it has taken its last step, so that only second copies are still at work."""
+        return max(self.saved_step or 0, self.computed_step or 0) >= self.steps
 
     @property
     def is_under_way(self) -> bool:

@@ -3,8 +3,8 @@
 import itertools
 from bisect import bisect
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
-from functools import cache
+from collections.abc import Callable, Iterable, Iterator
+from functools import cache, partial
 from typing import NamedTuple
 
 from convoy.checker.events import ENDED, Call, End, Exit, Fault, Run, Status, told
@@ -122,9 +122,9 @@ def others_go_on(record: Record, tally: Counter[str]) -> Iterator[str]:
     sightings, victims = record.sightings(), defaultdict[float, set[str]](set)
 
     def may_wait(spell: Spell, name: str) -> bool:
-        partial = any(fault.effect == "partial" for fault in spell.faults)
+        is_partial = any(fault.effect == "partial" for fault in spell.faults)
         lost = _unreachable(record, spell.unusable) & suppliers[name]
-        return partial or bool(lost) or spell.from_s in lacking
+        return is_partial or bool(lost) or spell.from_s in lacking
 
     def is_victim(id: str, fault: Fault) -> bool:
         """A worker serves one run. A driver serves those it had, and any that begins a copy meanwhile."""
@@ -139,24 +139,40 @@ def others_go_on(record: Record, tally: Counter[str]) -> Iterator[str]:
         waits = [(spell.from_s, spell.to_s) for spell in every if may_wait(spell, sightings[id][0][1].name)]
         return Starts(record, sightings[id], waits, SETTLE_S)
 
+    def may_lag(id: str, saved_step: int | None) -> bool:
+        """Whether saving may stand at that step while the run computes on, for want of a second copy.
+
+        Seats may leave no room for one. A fault may cost one, until the run has saved again. If the models
+        are pure, a twin takes over, unless the copy's worker only hangs.
+        """
+        since_s = min(call.asked_s for call, run in sightings[id] if run.saved_step == saved_step)
+        until_s = max(call.answered_s for call, run in sightings[id] if run.saved_step == saved_step)
+        effects = ("worker",) if record.setup.all_pure else ("worker", "outage", "partial")
+        return bool(record.setup.seats) or any(
+            record.setup.hosts.get(node) in suppliers[sightings[id][0][1].name]
+            for fault in record.all(Fault)
+            if fault.effect in effects and fault.began_s <= until_s and since_s <= fault.ended_s + SETTLE_S
+            for node in fault.nodes
+        )
+
     for spell, seen in _open_runs(record, SETTLE_S):
         id = seen[0][1].id
         if may_wait(spell, seen[0][1].name):
             continue
         seen = [(call, run) for call, run in seen if call.broker not in absent[spell.from_s]]
         tally["statuses that had to go on"] += len(seen)
-        if halt := _halt(seen, starts(id)):
+        if halt := _halt(seen, starts(id), partial(may_lag, id)):
             # A paused worker looks like a slow step, and is given a minute.
             near = (f for f in spell.faults if f.effect == "worker" and _may_have_hit(f, sightings[id]))
             if not any(is_victim(id, fault) for fault in near):
                 yield f"{id}: {halt}, with only {sorted(spell.unusable)} out since {spell.from_s:.2f}"
 
 
-def _halt(seen: list[tuple[Call, Run]], starts: Starts) -> str | None:
+def _halt(seen: list[tuple[Call, Run]], starts: Starts, may_lag: Callable[[int | None], bool]) -> str | None:
     if stalled := [(call, run) for call, run in seen if run.state == "stalled"]:
         call, run = stalled[0]
         return f"stalled for {run.waiting_for}, from {told(call)}"
-    for same in _standstills([(call, run) for call, run in seen if run.state == "running"]):
+    for same in _standstills([(call, run) for call, run in seen if run.state == "running"], cache(may_lag)):
         if _too_long(same) and (halt := _too_long([pair for pair in same if not starts.excuse(*pair)])):
             return halt
     return None
@@ -173,7 +189,7 @@ def _may_have_hit(fault: Fault, seen: list[tuple[Call, Run]]) -> bool:
     """Whether the run was shown on the fault's host while it lasted, or has a copy that status leaves out."""
     during = [run for call, run in seen if fault.began_s <= call.answered_s and call.asked_s <= fault.ended_s]
     hosts = {unit.host for run in during for unit in run.units.values()}
-    return not hosts.isdisjoint(fault.nodes) or any(run.restored_units for run in during)
+    return not hosts.isdisjoint(fault.nodes) or any(run.is_computed for run in during)
 
 
 def _may_begin_a_copy(fault: Fault, seen: list[tuple[Call, Run]]) -> bool:
@@ -181,20 +197,22 @@ def _may_begin_a_copy(fault: Fault, seen: list[tuple[Call, Run]]) -> bool:
     before = [run for call, run in seen if call.answered_s < fault.began_s and run.units][-1:]
     later = [(call, run) for call, run in seen if call.answered_s >= fault.began_s and run.units]
     during = before + [run for call, run in later if call.asked_s <= fault.ended_s]
-    if not before or any(run.saved_step in (-1, run.steps) or run.restored_units for run in during):
+    if not before or any(run.saved_step == -1 or run.is_computed for run in during):
         return True
     return any((run.recoveries, run.moves) != (before[0].recoveries, before[0].moves) for _, run in later)
 
 
-def _standstills(seen: list[tuple[Call, Run]]) -> Iterable[list[tuple[Call, Run]]]:
+def _standstills(
+    seen: list[tuple[Call, Run]], may_lag: Callable[[int | None], bool]
+) -> Iterable[list[tuple[Call, Run]]]:
     """For each saved step, the statuses that showed it.
 
-    While a restore is audited, a new highest computed step counts. Once the last row is saved, a new highest
+    Where saving `may_lag`, a new highest computed step counts. Once the last row is saved, a new highest
     repeated step does.
     """
     calls, computed, repeated = defaultdict(list), 0, 0
     for call, run in seen:
-        computed = max(computed, run.computed_step or 0) if run.restored_units else computed
+        computed = max(computed, run.computed_step or 0) if may_lag(run.saved_step) else computed
         repeated = max(repeated, run.repeated_step or 0) if run.saved_step == run.steps else repeated
         calls[run.saved_step, computed, repeated].append((call, run))
     return calls.values()

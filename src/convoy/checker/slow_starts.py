@@ -1,7 +1,7 @@
 """When a run may stand because one of its own models takes long to start.
 
-A start is due before row 0, for the second computation, for a copy that a fault has cost, and for the audit
-of a restore. Each is excused once, in one piece, and only until status shows that it is over.
+A start is due before row 0, for a second computation after the last step, and for a copy that a fault has
+cost. Each is excused once, in one piece, and only until status shows that it is over.
 """
 
 from collections.abc import Iterator
@@ -48,7 +48,7 @@ class Starts:
 
     def _begun_by_s(self, due_s: float, run: Run, unit: str) -> float:
         """A wait or a fault puts off a start that may not have begun yet, and no other."""
-        model, hidden = run.units[unit].model, run.saved_step == run.steps or unit in run.restored_units
+        model, hidden = run.units[unit].model, run.is_computed
         paused = ((f, self._hit(f, model)) for f in self._faults if f.effect == "worker")
         workers = (f for f, hit in paused if hit and (hidden or list(self._loss(unit, f, hit))))
         for from_s, to_s in sorted([*self._waits, *((f.began_s, f.ended_s) for f in workers)]):
@@ -59,18 +59,15 @@ class Starts:
 
     def _due(self, run: Run, unit: str) -> Iterator[float]:
         """When the starts became due that the status `run` does not show to be over."""
-        opens = run.saved_step == -1
-        repeats = run.saved_step == run.steps and not run.repeated_step
-        audits = unit in run.restored_units
-        if opens or repeats:
-            yield next(call.answered_s for call, each in self._seen if each.saved_step == run.saved_step)
-        if audits:
-            yield next(
-                c.answered_s for c, each in self._seen if _rebuilds(each, unit) >= _rebuilds(run, unit)
-            )
+        opens = run.saved_step == -1 and not run.is_computed
+        repeats = run.is_computed and not run.repeated_step
+        if opens:
+            yield next(call.answered_s for call, each in self._seen if each.saved_step == -1)
+        if repeats:
+            yield next(call.answered_s for call, each in self._seen if each.is_computed)
         for fault in self._faults:
             if _may_cost_copy(fault) and (hit := self._hit(fault, run.units[unit].model)):
-                if repeats or audits:  # status hides where those copies are
+                if repeats or (run.is_computed and run.saved_step != run.steps):  # status hides second copies
                     yield fault.held_s
                 if opens or self._awaits_rebuild(run, unit):
                     yield from self._loss(unit, fault, hit)

@@ -52,8 +52,8 @@ def _flaws(run: Run, scenario: dict[str, Any], setup: Setup) -> Iterator[str]:
             yield f"with {rebuild}"
 
 
-def snapshots_are_confirmed(record: Record) -> Iterator[str]:
-    """No saved row is withheld, and after a restore a run finishes only once it was replayed from step 0."""
+def rows_are_confirmed(record: Record) -> Iterator[str]:
+    """No saved row is withheld, only pure images give new rows, and a finished run was computed twice."""
     for id, seen in record.sightings().items():
         for call, run in seen:
             if flaw := next(_confirmation_flaws(run), None):
@@ -64,9 +64,11 @@ def snapshots_are_confirmed(record: Record) -> Iterator[str]:
 def _confirmation_flaws(run: Run) -> Iterator[str]:
     if run.confirmed_step is not None:
         yield f"withholding the rows after step {run.confirmed_step}"
-    # A stop may come long before a replay catches up.
-    if run.state == "finished" and not run.stopped_by and (units := run.restored_units):
-        yield f"though {sorted(units)} came from a snapshot, and were not replayed from step 0 since"
+    for each in (*run.recoveries, *run.moves):
+        if each.is_restore and not (each.from_image and each.is_pure):
+            yield f"though {each.unit} went on from a snapshot of step {each.from_step} that is no pure image"
+    if run.state == "finished" and (run.repeated_step or 0) < run.steps:
+        yield f"though it was computed twice only up to step {run.repeated_step}"
 
 
 def changes_name_their_makers(record: Record) -> Iterator[str]:

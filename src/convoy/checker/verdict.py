@@ -14,7 +14,6 @@ from convoy.checker.events import (
     Hosts,
     Inspection,
     Late,
-    Rebuild,
     Rows,
     Status,
     Submit,
@@ -54,7 +53,7 @@ def judge(record: Record, expected: dict[Path, lockstep.Columns] | None = None) 
         "refusals hold": history.refusals_hold(record),
         "runs finish": history.runs_finish(record),
         "results say what they are": bits.results_say_what_they_are(record),
-        "snapshots are confirmed": statuses.snapshots_are_confirmed(record),
+        "rows are confirmed": statuses.rows_are_confirmed(record),
         "changes name their makers": statuses.changes_name_their_makers(record),
         "scouts keep in bounds": statuses.scouts_keep_in_bounds(record),
     }
@@ -93,13 +92,6 @@ def _findings(record: Record, of: str) -> list[str] | None:
     return [finding for look in looks for finding in look.findings] if looks else None
 
 
-def _has_audit(rebuilds: list[Rebuild]) -> bool:
-    doubted = [each for each in rebuilds if each.is_restore and each.needs_audit]
-    return any(
-        b.unit == a.unit and b.number > a.number and not b.is_restore for a in doubted for b in rebuilds
-    )
-
-
 def _seen(record: Record) -> dict[str, int]:
     runs = record.final_runs()
     shown = [run for seen in record.sightings().values() for _, run in seen]
@@ -126,9 +118,8 @@ def _seen(record: Record) -> dict[str, int]:
         "recoveries and moves from images": sum(
             each.from_image for run in runs for each in (*run.recoveries, *run.moves)
         ),
-        "statuses during an audit": sum(run.is_under_way and bool(run.restored_units) for run in shown),
         "runs finished after a restore": sum(any(r.is_restore for r in each) for each in finished),
-        "runs finished after an audit": sum(map(_has_audit, finished)),
+        "runs finished after a second copy stood in": sum(any(r.stood_in for r in each) for each in finished),
         "moves": sum(len(run.moves) for run in runs),
         **{
             label: sum(look.amount for look in record.all(Inspection) if look.of == of)

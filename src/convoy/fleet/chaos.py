@@ -21,6 +21,7 @@ from convoy.fleet.chaos_faults import KINDS, SITE_KINDS, Faults
 from convoy.fleet.chaos_mixing import mix
 from convoy.fleet.chaos_watch import LOOK_S
 from convoy.fleet.fleet import Fleet
+from convoy.fmi.runner import continuity
 
 RECORD_FOLDER = "record"
 _COSTLY_SUBSTEPS = 8000  # cheap models are quicker to replay, and never get a snapshot
@@ -47,7 +48,7 @@ class Options:
     scoutless: float = 0.15
     sites: int = 1
     mixed: bool = False  # scenarios get units' own steps, same-step connections, means and events
-    images: bool = True  # the examples' models are pure, so only their own saved states need audits
+    images: bool = True  # the examples' models are pure. Without images, second copies use their saved states
 
 
 def run(folder: Path, options: Options, seconds: float, mean_gap_s: float) -> Path:
@@ -87,7 +88,14 @@ def stage(folder: Path, options: Options) -> Iterator[Faults]:
         customers = Customers(folder / RECORD_FOLDER, fleet.profile, files, folder / "models", workload)
         slow = [path for path in folder.glob("models/*/*.fmu") if path.stem in START_S]
         start_s = {f"{path.parent.name}/{path.stem}": START_S[path.stem] for path in slow}
-        customers.describe(options.replicas, all_faults_recorded=True, seats=options.seats, start_s=start_s)
+        all_pure = options.images and continuity.can_trap_cpuid()
+        customers.describe(
+            options.replicas,
+            all_faults_recorded=True,
+            seats=options.seats,
+            start_s=start_s,
+            all_pure=all_pure,
+        )
         faults, over = Faults(fleet, customers, options.replicas), threading.Event()
 
         def hosts_pids() -> list[int]:

@@ -98,7 +98,12 @@ class Customers:
         self._loading, self._watching = threading.Event(), threading.Event()  # set to end them
 
     def describe(
-        self, replicas: int, all_faults_recorded: bool, seats: int | None, start_s: dict[str, float]
+        self,
+        replicas: int,
+        all_faults_recorded: bool,
+        seats: int | None,
+        start_s: dict[str, float],
+        all_pure: bool = False,
     ) -> None:
         brokers = [name for name in self._profiles if name]
         with Client(self._profiles[None]) as client:
@@ -115,6 +120,7 @@ class Customers:
                 marks_its_end=True,
                 notes_priorities=True,
                 seats=seats,
+                all_pure=all_pure,
                 start_s=start_s,
                 began_empty=not any(host.units for host in self._hosts),
             )

@@ -202,14 +202,14 @@ class Faults:
                     costs[unit.host] = max(costs.get(unit.host, 0.0), unit.step_cost_s * run.saved_step)
         return max(costs, key=costs.__getitem__, default=None)
 
-    def during_audit(self, dice: Random, seconds: float) -> None:
-        """The master or a restored unit's host, as soon as a run has rows that are not confirmed."""
+    def after_stand_in(self, dice: Random, seconds: float) -> None:
+        """The master or the survivor's host, as soon as a run's second copy has stood in for its first."""
         deadline_s = time.monotonic() + _AMBUSH_S
         while time.monotonic() < deadline_s and not self.stopping.wait(0.1):
-            if runs := [run for run in self.customers.running() if run.restored_units]:
-                run = dice.choice(runs)
-                hosts = [run.units[each.unit].host for each in run.recoveries if each.is_restore]
-                victim = dice.choice([run.master, *hosts[-1:]])
+            runs = self.customers.running()
+            if survivors := [(run, each.unit) for run in runs for each in run.recoveries if each.stood_in]:
+                run, unit = dice.choice(survivors)
+                victim = dice.choice([run.master, run.units[unit].host])
                 self.outage(dice, seconds, [victim] if victim and victim in self._nodes else [])
                 return
 
@@ -456,7 +456,7 @@ KINDS: Kinds = {
     Faults.costly_host: 5,
     Faults.costly_drain: 2,
     Faults.second_copy: 2,
-    Faults.during_audit: 3,
+    Faults.after_stand_in: 3,
     Faults.host_disk: 2,
     Faults.master_and_host: 2,
     Faults.supplier: 3,

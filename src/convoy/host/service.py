@@ -451,6 +451,8 @@ def _forbid_core_dumps() -> None:
 
 def serve(config: HostConfig, path: Path) -> None:
     """Runs until SIGTERM or SIGINT."""
+    if note := config.ignored_setting():
+        logger.warning("%s", note)
     if not config.core_dumps:
         _forbid_core_dumps()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -1,6 +1,5 @@
 """Each setting of a supplier's policy holds for units that are running, or are restored (bugs 2041, 2042)."""
 
-import json
 import re
 import select
 import socket
@@ -272,15 +271,3 @@ def test_a_lower_hang_timeout_holds_for_a_step_under_way(lab):
     lab.wait(run, lambda now: now["saved_step"] is not None)
     change(lab, hang_timeout_s=1)
     assert lab.wait(run)["state"] == "failed"
-
-
-def test_a_run_under_way_is_computed_twice_once_compute_once_is_withdrawn(lab):
-    lab.fmu("m", [Y], step=f"if (t > 1000) usleep(1000); {WORK}")
-    lab.up(hosts=2, more="defaults.compute_once = true")
-    run = lab.submit(lab.scenario("run", {"a": "m"}, step=1, stop=9000))
-    lab.wait(run, lambda now: (now["saved_step"] or 0) > 0)
-    change(lab, compute_once=False)
-    assert lab.wait(run)["state"] == "finished"
-    entries = [json.loads(line) for file in find(lab.dir, "*-s-?.jsonl") for line in file.open()]
-    *_, second_s, first_s = sorted(each["cpu_s"] for each in entries if each["event"] == "ended")
-    assert second_s > first_s / 4

@@ -5,8 +5,11 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
+import pytest
 from support.lab import Y
 from support.waiting import until
+
+from convoy.fmi.runner import continuity
 
 
 def join(lab, name):
@@ -17,7 +20,8 @@ def join(lab, name):
     return subprocess.Popen([sys.executable, "-m", "convoy", "host", *words])
 
 
-def test_a_late_death_does_not_restart_the_run(lab):  # bug 2055
+@pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="no model is pure where cpuid cannot be trapped")
+def test_a_late_death_neither_restarts_the_run_nor_stops_its_saving(lab):  # bugs 113, 2055 and 2284
     lab.fmu("other", [Y])
     lab.up()
     lab.fmu("m", [Y], supplier="ash", step="R[2] += 1; for (volatile int i = 0; i < 100000; i++) {}")
@@ -28,11 +32,12 @@ def test_a_late_death_does_not_restart_the_run(lab):  # bug 2055
             stack.callback(agents[name].terminate)
         until(lambda: json.loads(lab.convoy("models", "--json").stdout)["hosts"].get("ash/m") == 2)
         run = lab.submit(lab.scenario("run", {"a": "ash/m"}, step=1, stop=10**7))
-        status = lab.wait(run, lambda now: (now.get("repeated_step") or 0) >= 5000)
+        status = lab.wait(run, lambda now: (now.get("repeated_step") or 0) >= 60_000)
         agents[status["units"]["a"]["host"]].kill()
         (recovery,) = lab.wait(run, lambda now: now.get("recoveries"))["recoveries"]
-        assert recovery["stood_in"] and recovery["from_step"] >= 5000
-        lab.wait(run, lambda now: (now["saved_step"] or 0) > recovery["to_step"])
+        assert recovery["stood_in"] and recovery["from_step"] >= 60_000
+        saving = lab.wait(run, lambda now: (now["saved_step"] or 0) > recovery["to_step"] + 1000)
+        assert saving["repeated_step"] < saving["saved_step"], "a twin agreed, while the partner replays"
         lab.convoy("cancel", run)
     lab.convoy("results", run, "--partial", "-o", "out.csv")
     rows = lab.read("out.csv")["a.y"]

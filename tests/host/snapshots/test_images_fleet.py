@@ -3,13 +3,11 @@
 import json
 
 import pytest
-from convoy.host.snapshots.sample import series_of
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from support.lab import GAIN, U, Y, var
 from support.waiting import find, snapshots, until
 
 from convoy.fmi.runner import continuity
-from convoy.vault.series import series_name
 
 SETTINGS = "scouts = true\nrecovery_target_s = 1\ndefaults.seats = 4"
 LOGS = """
@@ -24,24 +22,22 @@ WATCHED = pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU c
 
 
 @pytest.mark.parametrize("step", [pytest.param(PURE, marks=WATCHED), LOGS], ids=["pure", "contained"])
-def test_a_late_death_is_mended_from_an_image_which_is_audited_unless_it_is_pure(lab, step):  # bug 884
+def test_only_a_pure_image_gives_new_rows_once_both_copies_are_lost(lab, step):  # bug 884
     lab.fmu("logger", [U, Y, PACE], xml={"saves": False}, step=step)
-    gate = 'if (m->s.k >= {0} && access("{1}/{0}", F_OK)) usleep(99999);'  # so that no death comes too late
-    gates = gate.format(4000, lab.folder) + gate.format(6000, lab.folder)
-    lab.fmu("gate", [Y], supplier="z", step=f"usleep(100); {gates}")
-    lab.up(hosts=2, more=f'{SETTINGS}\npolicy.logger.seats = 16\npolicy.gate.shared_paths = ["{lab.folder}"]')
-    wires = [("a.y", "b.u"), ("b.y", "a.u"), ("g.y", "a.pace")]
-    run = lab.submit(lab.scenario("run", {"a": "logger", "b": "logger", "g": "z/gate"}, wires, 0.001, 8))
+    gate = lab.gate(4000)
+    lab.up(more=f"{SETTINGS}\npolicy.logger.seats = 16")
+    units, wires = {"a": "logger", "b": "logger"}, [("a.y", "b.u"), ("b.y", "a.u")]
+    run = lab.submit(lab.scenario("run", units, wires, 0.001, 6, more=gate.unit("a.pace")))
+    lab.wait(run, gate.reached)
     until(lambda: any("vaults/s/" in str(path) for path in snapshots(lab)))
-    lab.write("4000", "")
-    host = lab.wait(run, lambda status: (status["saved_step"] or 0) > 5000)["units"]["a"]["host"]
-    lab.fleet("kill", host)
-    lab.write("6000", "")
-    assert lab.columns(run) == lab.reference()
-    status = lab.status(run)
-    assert [each["from_step"] > 0 and not each["stood_in"] for each in status["recoveries"]] == [True, True]
-    assert [each["is_pure"] for each in status["recoveries"]] == [step == PURE] * 2
-    assert [each["from_step"] for each in status["moves"]] == ([] if step == PURE else [0, 0])  # the audit
+    gate.hold_at(5000)
+    lab.wait(run, gate.reached)
+    lab.fleet("kill", "s-1")
+    lab.fleet("start", "s-1")
+    gate.release()
+    assert lab.columns(run) == lab.reference("--shared-path", lab.folder / "gate")
+    origins = [(each["from_step"] > 0, each["is_pure"]) for each in lab.status(run)["recoveries"]]
+    assert origins == [(step == PURE, step == PURE)] * 2
 
 
 def test_a_model_that_reaches_outside_in_a_late_step_starts_again_confined(lab):
@@ -60,16 +56,16 @@ def test_a_model_that_reaches_outside_in_a_late_step_starts_again_confined(lab):
 def test_a_model_that_reaches_outside_after_a_restore_has_no_snapshot_blamed(lab):  # bug 2820
     opens = 'if (m->s.k == 7000) fclose(fopen("/tmp/convoy-test-state", "w"));'
     lab.fmu("m", [U, Y, PACE], step=PURE + opens)
-    gates = (f'if (m->s.k >= {n} && access("{lab.folder}/{n}", F_OK)) usleep(99999);' for n in (4000, 6000))
-    lab.fmu("gate", [Y], supplier="z", step="usleep(100);" + "".join(gates))
-    policy = f'policy.m.seats = 1\npolicy.gate.shared_paths = ["{lab.folder}"]'
-    lab.up(hosts=2, more=f"exact_state = true\nrecovery_target_s = 1\n{policy}")
-    run = lab.submit(lab.scenario("run", {"a": "m", "g": "z/gate"}, [("g.y", "a.pace")], 0.001, 7.1))
+    gate = lab.gate(4000)
+    lab.up(more="exact_state = true\nrecovery_target_s = 1")
+    run = lab.submit(lab.scenario("run", {"a": "m"}, [], 0.001, 7.1, more=gate.unit("a.pace")))
+    lab.wait(run, gate.reached)
     until(lambda: any("vaults/s/" in str(path) for path in snapshots(lab)))
-    lab.write("4000", "")
-    host = lab.wait(run, lambda status: (status["saved_step"] or 0) > 5000)["units"]["a"]["host"]
-    lab.fleet("kill", host)
-    lab.write("6000", "")
+    gate.hold_at(5000)
+    lab.wait(run, gate.reached)
+    lab.fleet("kill", "s-1")
+    lab.fleet("start", "s-1")
+    gate.release()
     status = lab.wait(run)
     assert status["state"] == "finished" and "unfaithful" not in str(status["notes"])
 
@@ -97,13 +93,14 @@ def test_a_late_use_of_an_address_fails_the_run_or_gives_the_references_rows(lab
     assert lab.wait(run)["state"] == "failed" or lab.columns(run) == lab.reference()
 
 
-@WATCHED
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1644: a sample needs the same addresses")
-def test_a_late_use_of_an_address_is_found_under_compute_once(lab):
+def test_a_late_use_of_an_address_is_found_though_a_hosts_file_says_compute_once(lab):  # bug 1644
     lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t > 50) R[2] = (long)m;")
-    lab.up(more="defaults.compute_once = true")
+    lab.up(more="defaults.compute_once = true\npolicy.m.compute_once = true")
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=60))
-    assert lab.wait(run)["state"] == "failed"
+    assert "does not repeat itself" in lab.wait(run)["error"]
+    logged = "".join(log.read_text() for log in find(lab.dir, "*.log"))
+    checked = lab.convoy("host", "check", "--config", lab.dir / "nodes/s-1/host.toml").stdout
+    assert [said.count("compute_once is ignored") for said in (logged, checked)] == [1, 1]
 
 
 def test_the_reference_names_a_unit_whose_late_rows_follow_addresses(lab):  # bug 1644
@@ -204,29 +201,13 @@ def costs_of_both_copies(lab):
     return sorted([one, other])
 
 
-@WATCHED
-def test_a_pure_unit_is_computed_once_and_one_that_draws_a_lot_late_fails_its_run(lab):
+def test_a_pure_unit_is_computed_on_two_hosts_and_one_that_draws_a_lot_late_fails_its_run(lab):
     step = """R[2] += h; for (volatile int i = 0; i < 300000; i++) {}
         if (R[3] > 1 && t > 30) getrandom(&R[2], 4, 0);"""
     lab.fmu("m", [Y, GAIN], top="#include <sys/random.h>", step=step)
-    # A sample waits for its image no longer than a replay would take. So the run waits for the upload.
-    gate = f'if (m->s.k >= 3000 && access("{lab.folder}/stored", F_OK)) sleep(1);'
-    lab.fmu("gate", [Y], supplier="z", step=gate)
-    lab.up(hosts=2, more=f'defaults.compute_once = true\npolicy.gate.shared_paths = ["{lab.folder}"]')
-    run = lab.submit(lab.scenario("run", {"a": "m", "g": "z/gate"}, step=0.01, stop=32))
-    series = [series_name(f"{series_of(run)}/{group}") for group in (0, 1)]
-    until(lambda: any(any(find(lab.dir, f"snapshots/{name}/*.whole")) for name in series))
-    lab.write("stored", "")
-    assert lab.columns(run) == lab.reference()
-    sample_s, first_s = costs_of_both_copies(lab)
-    assert sample_s < first_s / 3
+    lab.up(hosts=2)
+    assert lab.run({"a": "m"}, step=0.01, stop=32) == lab.reference()
+    lesser_s, greater_s = costs_of_both_copies(lab)
+    assert lesser_s > greater_s / 10
     late = lab.scenario("late", {"a": ("m", "parameters = { gain = 2 }")}, step=0.01, stop=30.1)
     assert "does not repeat itself" in lab.wait(lab.submit(late))["error"]
-
-
-@WATCHED
-def test_a_pure_unit_that_is_too_cheap_to_wait_for_its_image_gives_the_references_rows(lab):
-    lab.fmu("m", [Y], step="R[2] += h; for (volatile int i = 0; i < 100000; i++) {}")
-    lab.up(hosts=2, more="defaults.compute_once = true")
-    assert lab.run({"a": "m"}, step=0.01, stop=32) == lab.reference()
-    assert all(costs_of_both_copies(lab)), "another host has taken its sample, or all its steps"

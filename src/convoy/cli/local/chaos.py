@@ -42,7 +42,7 @@ def chaos(
     mixed: Annotated[
         bool, typer.Option(help="Add units' own steps, same-step wires, means and events.")
     ] = False,
-    images: Annotated[bool, typer.Option(help="Without, every restore needs an audit.")] = True,
+    images: Annotated[bool, typer.Option(help="Without, models' own saved states are used.")] = True,
     open_runs: OpenRuns = 6,
     seats: Seats = None,
     scoutless: Scoutless = 0.15,

@@ -75,6 +75,8 @@ async def findings(config: HostConfig) -> AsyncIterator[Finding]:
     for examine in parts:
         for finding in await examine(config):
             yield finding
+    if note := config.ignored_setting():
+        yield Finding("note", "policy", note)
 
 
 async def network(config: HostConfig, shared: list[Shared]) -> list[Finding]:
@@ -287,7 +289,9 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
     if prepared.model.access.images and prepared.images_problem:
         yield Finding("note", name, f"it has no images: {prepared.images_problem}")
     if model.is_contained and prepared.purity_problem:
-        yield Finding("note", name, f"it is not pure, so its images are audited: {prepared.purity_problem}")
+        yield Finding(
+            "note", name, f"it is not pure, so only second copies use its images: {prepared.purity_problem}"
+        )
     if chosen(config.exact_state, name) and not prepared.restores:
         yield Finding("note", name, f"exact_state is ignored: {prepared.restore_problem}")
     if chosen(config.scouts, name) and prepared.scouts_problem:

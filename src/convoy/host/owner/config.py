@@ -275,6 +275,12 @@ class HostConfig(Struct, kw_only=True, dict=True):
         )
         return {name for names in lists for name in names}
 
+    def ignored_setting(self) -> str | None:
+        """A note for the owner, if the file has a key that no longer does anything."""
+        if all(each.compute_once is None for each in (self.defaults, *self.policy.values())):
+            return None
+        return "compute_once is ignored, as every row is now computed twice. Remove it from this host's file"
+
     def load_credentials(self) -> Credentials:
         held = Credentials.load(self.credentials)
         wanted = Identity("host", self.supplier, self.name)
