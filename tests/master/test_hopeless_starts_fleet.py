@@ -149,9 +149,9 @@ def test_a_thread_that_aborts_while_its_licence_is_away_only_stalls_the_run(lab)
     lab.up(round_trip_ms=60)
     units = {"a": ("threaded", "parameters = { gain = 2 }"), "b": "t/far"}
     run = lab.submit(lab.scenario("loop", units, LOOP, stop=10_000))
-    lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    lab.wait(run, lambda status: (status["computed_step"] or 0) > 0)
     licence.unlink()
     stalled = lab.wait(run, lambda status: status["state"] == "stalled")
     lab.write("licence", "")
-    further = stalled["saved_step"] + 1
-    assert lab.wait(run, lambda status: (status["saved_step"] or 0) > further)["error"] is None
+    further = stalled["computed_step"] + 1
+    assert lab.wait(run, lambda status: (status["computed_step"] or 0) > further)["error"] is None

@@ -42,14 +42,14 @@ def test_a_probe_that_waits_for_a_runs_seat_ends_no_run_and_refuses_none(lab, mo
     reinstall = with_library(lab, monkeypatch)
     lab.up(more="defaults.seats = 1\ndefaults.instances = 5")
     long = lab.submit(lab.scenario("long", {"a": SLOW}, stop=100_000))
-    lab.wait(long, lambda status: (status["saved_step"] or 0) > 0)
+    lab.wait(long, lambda status: (status["computed_step"] or 0) > 0)
     reinstall()
     lab.submit(lab.scenario("short", {"a": "m"}))
     config, log = lab.dir / "nodes/s-1/host.toml", lab.dir / "nodes/s-1/log.txt"
     config.write_text(config.read_text().replace("instances = 5", "instances = 6"))
     until(lambda: "the policy has changed" in log.read_text())
-    step = lab.status(long)["saved_step"]
-    lab.wait(long, lambda status: status["saved_step"] > step + 999, seconds=40)
+    step = lab.status(long)["computed_step"]
+    lab.wait(long, lambda status: status["computed_step"] > step + 999, seconds=40)
     assert not lab.status(long)["recoveries"]
     config.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", config.read_text()))
     assert lab.wait(long, lambda status: status["state"] == "stalled")["state"] == "stalled"
@@ -67,7 +67,7 @@ def test_a_starting_run_that_waits_for_another_supplier_holds_its_seats_only_onc
     lab.up(more="cores = 8\ndefaults.seats = 2\ndefaults.hang_timeout_s = 600")
     lab.submit(lab.scenario("early", {"a": ("m", "parameters = { gain = 3 }"), "b": ("t/far", SLOW[1])}))
     late = lab.submit(lab.scenario("late", {"a": SLOW}))
-    lab.wait(late, lambda status: status["saved_step"] not in (None, -1))
+    lab.wait(late, lambda status: status["computed_step"] not in (None, -1))
     lab.write("begin", "")
     until((lab.folder / "there").exists)
     lab.write("end", "")

@@ -42,7 +42,7 @@ def test_a_seat_is_taken_until_the_program_that_its_model_started_has_ended(lab)
 
 def endless(lab):
     run = lab.submit(lab.scenario("run", {"x": ("cell", "parameters = { gain = 2 }")}, stop=100_000))
-    lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    lab.wait(run, lambda status: (status["computed_step"] or 0) > 0)
     return run
 
 
@@ -73,7 +73,7 @@ def test_runs_that_wait_for_a_seat_hold_up_no_run_of_another_model(lab, key):
     lab.up(round_trip_ms=40, more=f"policy.licensed.{key} = 1\nmemory_bytes = {500 << 20}")
     units, wires = {"a": "licensed", "b": "t/far"}, [("a.y", "b.u"), ("b.y", "a.u")]
     first = lab.submit(lab.scenario("long", units, wires, stop=100_000))
-    lab.wait(first, lambda status: (status["saved_step"] or 0) > 0)
+    lab.wait(first, lambda status: (status["computed_step"] or 0) > 0)
     waiting = [lab.submit(lab.scenario(f"short{n}", units, wires)) for n in range(3)]
     other = lab.submit(lab.scenario("other", {"a": "free", "b": "t/far"}))
     assert lab.wait(other, seconds=60)["state"] == "finished"
@@ -107,8 +107,8 @@ def test_a_run_beyond_a_lowered_limit_finishes(lab, key):
     units, wires = {"a": "m", "b": "t/far"}, [("a.y", "b.u"), ("b.y", "a.u")]
     short, long = (lab.submit(lab.scenario(f"c{stop}", units, wires, stop=stop)) for stop in (30, 10_000))
     for run in short, long:
-        lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+        lab.wait(run, lambda status: (status["computed_step"] or 0) > 0)
     config = lab.dir / "nodes/s-1/host.toml"
     config.write_text(config.read_text().replace("seats = 2", "seats = 1"))
-    lab.wait(short, lambda status: status["saved_step"] == 300)
+    lab.wait(short, lambda status: status["computed_step"] == 300)
     assert lab.wait(short, seconds=15)["state"] == "finished"

@@ -93,12 +93,12 @@ def test_a_host_keeps_beating_when_it_dials_beside_a_slow_disk(lab, monkeypatch)
     monkeypatch.setenv("LD_PRELOAD", str(lab.folder / "build/shim.so"))
     lab.up(brokers=3)
     run = lab.submit(lab.scenario("long", {"a": "m"}, stop=100_000))
-    status = lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    status = lab.wait(run, lambda status: (status["computed_step"] or 0) > 0)
     lab.write("hangs", "")
     lab.fleet("kill", other := "broker-1" if status["master"] != "broker-1" else "broker-2")
     lab.fleet("start", other)
-    step = lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)["saved_step"]
-    lab.wait(run, lambda status: (status["saved_step"] or 0) > step + 4000, seconds=60)
+    step = lab.wait(run, lambda status: (status["computed_step"] or 0) > 0)["computed_step"]
+    lab.wait(run, lambda status: (status["computed_step"] or 0) > step + 4000, seconds=60)
 
 
 def test_a_revoked_host_ends_its_units(lab):
@@ -106,7 +106,7 @@ def test_a_revoked_host_ends_its_units(lab):
     lab.up()
     lab.wait(
         lab.submit(lab.scenario("long", {"a": "m"}, stop=100_000)),
-        lambda status: (status["saved_step"] or 0) > 0,
+        lambda status: (status["computed_step"] or 0) > 0,
     )
     assert not lab.convoy("revoke", "s", "s-1", "--profile", lab.dir / "operator.toml").returncode
     done = lab.convoy("host", "drain", "--timeout", 30, "--config", lab.dir / "nodes/s-1/host.toml")
@@ -131,7 +131,7 @@ def test_nor_does_a_host_that_missed_a_rollback_and_still_has_both_builds(lab):
     lab.fleet("kill", "s-2")
     put(1)
     long = lab.submit(lab.scenario("long", {"a": "m"}, stop=100_000))  # its seat holds up s-2's probe
-    lab.wait(long, lambda status: (status["saved_step"] or 0) > 0)
+    lab.wait(long, lambda status: (status["computed_step"] or 0) > 0)
     lab.fleet("start", "s-2")
     lab.fleet("kill", "s-1")
     until(lambda: connected_hosts(lab) == {"s-2"})

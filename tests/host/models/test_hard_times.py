@@ -129,7 +129,7 @@ def test_an_agent_that_is_stopped_logs_the_end_of_its_copies(lab):
     lab.fmu("cell", [U, Y], step="R[2] += h; usleep(100);")
     lab.up(more="defaults.seats = 1")  # so that it has no second copy
     run = lab.submit(lab.scenario("run", {"x": "cell"}, step=0.01, stop=100_000))
-    lab.wait(run, lambda status: (status["saved_step"] or 0) > 100)
+    lab.wait(run, lambda status: (status["computed_step"] or 0) > 100)
     nodes = json.loads(lab.fleet("status", "--json").stdout)["nodes"]
     agent = psutil.Process(next(node["pids"][0] for node in nodes if node["name"] == "s-1"))
     agent.terminate()

@@ -313,7 +313,7 @@ def update_under_a_run(lab, monkeypatch, density="t"):
     lab.fmu("m", [Y, GAIN], link=["-L.", "-lprops"], top="double density(double);", step=step)
     lab.up(more="defaults.seats = 1")
     begun = lab.submit(lab.scenario("begun", {"a": ("m", "parameters = { gain = 2 }")}))
-    lab.wait(begun, lambda status: status["saved_step"] not in (None, -1))
+    lab.wait(begun, lambda status: status["computed_step"] not in (None, -1))
     queued = lab.submit(lab.scenario("queued", {"a": "m"}))
     lab.write("new", new).replace(library)
     lab.wait(queued, lambda status: status["state"] == "stalled" or "platform" in str(status["notes"]))
@@ -336,7 +336,7 @@ def test_a_run_that_has_begun_outlasts_an_update_that_changes_no_bit(lab, monkey
 def test_after_one_that_changes_bits_it_stalls_until_the_old_library_is_back(lab, monkeypatch):
     begun, _ = update_under_a_run(lab, monkeypatch, density="t < 0.75 ? t : -1")
     status = lab.wait(begun, lambda status: "gives other rows" in str(status["notes"]))
-    assert (status["state"], status["saved_step"]) == ("stalled", status["steps"])
+    assert (status["state"], status["computed_step"]) == ("stalled", status["steps"])
     (lab.folder / "old").replace(lab.folder / "system/libprops.so")
     assert min(lab.columns(begun)["a.y"]) >= 0
     with Client(lab.dir / "profile.toml") as client:
@@ -362,7 +362,7 @@ def test_a_run_that_loses_its_unit_in_an_update_ends_with_the_bits_of_the_old_li
     lab.up()
     units = {"a": ("m", "parameters = { gain = 2 }"), "b": "t/sum"}
     run = lab.submit(lab.scenario("begun", units, [("a.y", "b.u"), ("b.y", "a.u")]))
-    lab.wait(run, lambda status: status["saved_step"] == 5)
+    lab.wait(run, lambda status: status["computed_step"] == 5)
     lab.fleet("kill", "s-1")
     lab.write("new", after).replace(library)
     lab.write("go", "")

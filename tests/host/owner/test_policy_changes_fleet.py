@@ -82,7 +82,7 @@ def test_paths_hold_in_a_unit_that_has_an_image(lab, before, after):  # bug 3222
         if (t == 9000) {{ while (access("{gate}", 0)) usleep(9999); strcpy(m->text, "/a"); }}"""
     lab.fmu("namer", [TEXT_OUT], step=names)
     lab.fmu("m", [TEXT_IN, Y], top=SETS_TEXT, step=WORK)
-    policy = f'policy.namer = {{ shared_paths = ["{lab.folder}"], hang_timeout_s = 600 }}'
+    policy = f'policy.namer = {{ shared_paths = ["{lab.folder}"], hang_timeout_s = 600, seats = 4 }}'
     lab.up(more=f"recovery_target_s = 1\ndefaults.paths = {before}\n{policy}")
     run = lab.submit(lab.scenario("run", {"a": "namer", "b": "m"}, [("a.file", "b.file")], step=1, stop=9009))
     until(lambda: snapshots(lab))
@@ -230,7 +230,7 @@ def test_a_unit_ends_with_the_same_rows_if_the_only_host_with_its_path_dies(lab,
     lab.fleet("start", "s-1", "--wait")
     units = {"a": ("m", f"parameters.gain = {2 + reads_it}"), "b": "t/far"}
     run = lab.submit(lab.scenario("run", units, [("a.y", "b.u"), ("b.y", "a.u")], step=1, stop=10))
-    lab.wait(run, lambda now: now["saved_step"] == 5)
+    lab.wait(run, lambda now: now["computed_step"] == 5)
     lab.fleet("kill", "s-1")
     go.touch()
     lab.fleet("start", "s-2", "--wait")
@@ -252,7 +252,7 @@ def test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn(lab, has_ne
     )  # in a step that has no row yet
     lab.up(more=f'defaults.hang_timeout_s = 600\ndefaults.shared_paths = ["{lab.folder}"]')
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=300))
-    lab.wait(run, lambda now: now["saved_step"] not in (None, -1))
+    lab.wait(run, lambda now: now["computed_step"] not in (None, -1))
     undo = change(lab, shared_paths=None)
     if has_new_master:
         lab.wait(run, lambda now: now["state"] == "stalled")

@@ -19,7 +19,7 @@ def test_a_stopped_unit_with_a_process_of_its_own_stalls_its_run(lab, names):
     units = dict.fromkeys(names, ("m", "parameters = { gain = 2 }"))
     wires = [("a.y", "b.u"), ("b.y", "a.u")] * (len(names) - 1)
     run = lab.submit(lab.scenario("run", units, wires, stop=100_000))
-    lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    lab.wait(run, lambda status: (status["computed_step"] or 0) > 0)
     pid = int((lab.folder / "pids").read_text().split()[-1])
     os.kill(pid, signal.SIGSTOP)
     try:
@@ -28,7 +28,8 @@ def test_a_stopped_unit_with_a_process_of_its_own_stalls_its_run(lab, names):
     finally:
         os.kill(pid, signal.SIGCONT)
     lab.wait(
-        run, lambda status: status["state"] == "running" and status["saved_step"] > stalled["saved_step"]
+        run,
+        lambda status: status["state"] == "running" and status["computed_step"] > stalled["computed_step"],
     )
 
 

@@ -16,7 +16,7 @@ def start(lab, step):
     lab.fmu("cell", [Y, GAIN], top="#include <fcntl.h>", step=f"R[2] += h; if (R[3] == 2) {{ {step} }}")
     lab.up(more="defaults.hang_timeout_s = 3600\ndefaults.seats = 1")
     run = lab.submit(lab.scenario("run", {"x": ("cell", "parameters = { gain = 2 }")}, stop=100_000))
-    lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
+    lab.wait(run, lambda status: (status["computed_step"] or 0) > 0)
     return run
 
 
@@ -27,7 +27,9 @@ def stall_of(lab, run):
 
 
 def goes_on(lab, run, stalled):
-    status = lab.wait(run, lambda s: s["state"] == "running" and s["saved_step"] > stalled["saved_step"])
+    status = lab.wait(
+        run, lambda s: s["state"] == "running" and s["computed_step"] > stalled["computed_step"]
+    )
     return status["state"] == "running" and not status["recoveries"]
 
 
