@@ -77,6 +77,8 @@ def convert(document: dict[str, Any], schema: type[T], path: Path) -> T:
     """What `parse` gave for `path`, as a `schema`."""
 
     def beside_file(wanted: type, value: object) -> Path:
+        if isinstance(value, Path):  # it was written in another file
+            return value
         if wanted is not Path or not isinstance(value, str):
             raise TypeError("Expected `Path`, got something else")
         return beside(path, value)

@@ -2,7 +2,7 @@
 
 import struct
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
@@ -14,18 +14,21 @@ from convoy.errors import Refused
 from convoy.scenario.model import limits, patterns, raw_values, toml_file, tuning, validation
 from convoy.scenario.model.definition import CONSTANTS, Event, Origin, Series, Unit, Wire, at, placed
 from convoy.scenario.model.definition import Scenario as Scenario
+from convoy.scenario.model.interface import Value
 from convoy.scenario.model.rules import Check, Figure, Rules
 from convoy.scenario.model.solvers import Solver
 from convoy.scenario.model.tuning import Tuning
 from convoy.scenario.quantities import connectors
-from convoy.scenario.read import sweep, table_file
-from convoy.scenario.read.sweep import Case, Setting, SweepEntry
+from convoy.scenario.read import overlay, sweep, table_file
+from convoy.scenario.read.sweep import Case, Key, Setting, SweepEntry
 from convoy.scenario.read.tables.entry import TableEntry
 from convoy.scenario.resolve import checks
 from convoy.text import quoted
 
 _TIME_OF_DAY_S = 3600.0  # a table that starts earlier may just hold an event that a short run never reaches
 _MOST_CHECKED = 1000
+_MOST_BASES = 16
+_VEHICLE_KEYS = {"units", "connections", "events", "tables", "constants", "remove"}
 
 _TablesRead = dict[tuple[str, tuple[str, ...], float], Series]  # by an entry's text, columns and step
 
@@ -46,6 +49,17 @@ class _UnitEntry(Struct):
     solver: Solver | None = None
 
 
+class _EventEntry(Struct):
+    """An [[events]] table. Its times may have units."""
+
+    input: str
+    at: float | str
+    until: float | str | None = None
+    set: Value = None
+    add: Value = None
+    name: str | None = None
+
+
 class _VehicleFile(Struct):
     """A file that has units of its own."""
 
@@ -54,7 +68,7 @@ class _VehicleFile(Struct):
     units: dict[str, _UnitEntry]
     solver: Solver = "own"
     connections: tuple[Wire, ...] = ()
-    events: tuple[Event, ...] = ()
+    events: tuple[_EventEntry, ...] = ()
     tables: dict[str, TableEntry] = {}
     constants: dict[str, Any] = {}
     keep: tuple[str, ...] | None = None
@@ -66,33 +80,21 @@ class _VehicleFile(Struct):
     stops: dict[str, Check] = {}
 
 
-class _SweepFile(Struct):
-    """A file that sweeps the scenario in another."""
-
-    base: Path
-    sweep: SweepEntry
-    step: float | None = None  # these stand in for the base's
-    stop: float | None = None
-    solver: Solver = "own"
-    keep: tuple[str, ...] | None = None
-    resolutions: dict[str, Any] = {}
-    tuning: Tuning = {}
-    checks: dict[str, Check] = {}  # these are added to the base's
-    figures: dict[str, Figure] = {}
-    stops: dict[str, Check] = {}
-
-
 def load(path: Path) -> list[Scenario]:
     """The file's scenario, or one for each case of its sweep."""
     return load_all([path])
 
 
-def load_all(paths: Iterable[Path]) -> list[Scenario]:
-    """The scenarios of a batch. Those that use the same table share one copy of it."""
+def load_all(paths: Iterable[Path], overlays: Iterable[str] = ()) -> list[Scenario]:
+    """The scenarios of a batch. Those that use the same table share one copy of it.
+
+    Each of the `overlays` is a `KEY=VALUE` that changes every file.
+    """
+    changes = overlay.from_texts(overlays)
     scenarios: list[Scenario] = []
     tables_read: _TablesRead = {}
     for path in paths:
-        scenarios += _load(path, tables_read)
+        scenarios += _load(path, changes, tables_read)
         with at(str(path)):
             limits.require(len(scenarios), limits.SCENARIOS, "scenarios in a batch")
     return scenarios
@@ -113,20 +115,46 @@ def load_rules(path: Path) -> Rules:
     return rules
 
 
-def _read(path: Path, document: dict[str, Any]) -> tuple[_VehicleFile, Path]:
-    """The vehicle with what a sweep file changes in it, and the vehicle's own file."""
+def _read(
+    path: Path, document: dict[str, Any], changes: Sequence[overlay.Change] = ()
+) -> tuple[_VehicleFile, Path]:
+    """The file over its bases and under the changes, and the file that messages name for its vehicle."""
+    whole, file = _over_bases(path, document, _MOST_BASES)
+    if changes:
+        with at("--set"):
+            with at(str(path)):
+                whole = overlay.anchored(overlay.applied(whole, list(changes)), Path("--set"))
+            file = _changed_file(file, whole, path)
+    elif "base" in document and "sweep" in document and not _VEHICLE_KEYS & document.keys():
+        return file, toml_file.beside(path, document["base"])
+    return file, path
+
+
+def _over_bases(path: Path, document: dict[str, Any], most_bases: int) -> tuple[dict[str, Any], _VehicleFile]:
+    overlay.anchored(document, path)
     if "base" not in document:
-        return _vehicle_file(document, path), path
-    outer = toml_file.convert(document, _SweepFile, path)
+        return document, _vehicle_file(document, path)
     with at(f"{path}: base"):
-        file = _vehicle_file(toml_file.parse(outer.base), outer.base)
+        if not isinstance(document["base"], str):
+            raise Refused(f"must be a path in quotes, not {quoted(document['base'])}")
+        if not most_bases:
+            raise Refused(f"leads through more than {_MOST_BASES} files; see that no file is its own base")
+        base_path = toml_file.beside(path, document["base"])
+        base, file = _over_bases(base_path, toml_file.parse(base_path), most_bases - 1)
         if file.sweep:
-            raise Refused(f"{outer.base} has a sweep of its own")
-        _require_same_delays(file, outer.step or file.step)
-    for key in document.keys() - {"base"}:
-        value = getattr(outer, key)
-        setattr(file, key, getattr(file, key) | value if key in ("checks", "figures", "stops") else value)
-    return file, outer.base
+            raise Refused(f"{base_path} has a sweep of its own")
+    with at(str(path)):
+        whole = overlay.applied(base, overlay.from_file(document))
+    return whole, _changed_file(file, whole, path)
+
+
+def _changed_file(before: _VehicleFile, document: dict[str, Any], path: Path) -> _VehicleFile:
+    file = _vehicle_file(document, path)
+    inherited = set(map(repr, before.connections))
+    with at(str(path)):
+        if any(repr(w) in inherited and max(w.delay_steps, w.sample_steps) > 1 for w in file.connections):
+            _require_same_delays(replace(file, step=before.step), file.step)
+    return file
 
 
 def _vehicle_file(document: dict[str, Any], path: Path) -> _VehicleFile:
@@ -137,16 +165,21 @@ def _vehicle_file(document: dict[str, Any], path: Path) -> _VehicleFile:
     return file
 
 
-def _load(path: Path, tables_read: _TablesRead) -> list[Scenario]:
+def _load(path: Path, changes: Sequence[overlay.Change], tables_read: _TablesRead) -> list[Scenario]:
     if path.suffix.lower() in (".ssp", ".ssd"):
         raise Refused(f"{path}: is an SSP file; make a scenario of it with convoy import")
     name = path.stem if path.suffix.lower() == ".toml" else path.name
-    file, vehicle_path = _read(path, toml_file.parse(path))
+    file, vehicle_path = _read(path, toml_file.parse(path), changes)
     with nullcontext() if vehicle_path == path else at(f"{path}: base"):
         vehicle = _Vehicle(file, vehicle_path, tables_read)
     if file.sweep is None:
         return [vehicle.scenario(Case(name, str(path), ()))]
-    cases = sweep.cases(file.sweep, sweep.Keys(file.units, file.tables, vehicle.constants), name, path)
+    keys = sweep.Keys(file.units, file.tables, vehicle.constants, [e.name for e in file.events if e.name])
+    cases = sweep.cases(file.sweep, keys, name, path)
+    for text in (".".join(change.key) for change in changes):
+        key = keys.find(text.removeprefix("units.").removeprefix("tables."))
+        if key and all(any(setting.key == key for setting in case.settings) for case in cases):
+            raise Refused(f"--set: {path}: every case sets {text} itself; change the sweep, or remove that")
     vehicle.file_labels = _file_labels({s.value for c in cases for s in c.settings if s.key.kind == "file"})
     # A fault may lie in the case or in the vehicle, so a message names both.
     prefix = f"{vehicle.path} with "
@@ -158,6 +191,22 @@ def _load(path: Path, tables_read: _TablesRead) -> list[Scenario]:
     ]
     vehicle.require_one_unit(scenarios)
     return scenarios
+
+
+def _events(entries: Iterable[_EventEntry], settings: Iterable[Setting] = ()) -> tuple[Event, ...]:
+    swept = {each.key.parameter: each.value for each in settings if each.key.kind == "event"}
+    events, names = [], set()
+    for number, entry in enumerate(entries, 1):
+        own = {key: swept.get(f"{entry.name}.{key}", getattr(entry, key)) for key in sweep.EVENT_KEYS}
+        with at(f"event {number}"):
+            if entry.name in names:
+                raise Refused(f"an earlier one has name = {quoted(entry.name)} too; rename one")
+            names |= {entry.name} - {None}
+            for key in ("at", "until"):
+                with at(key):
+                    own[key] = sweep.seconds(own[key]) if isinstance(own[key], str) else own[key]
+        events.append(Event(entry.input, **own))
+    return tuple(events)
 
 
 def _with_parameters(common: dict[str, Unit], settings: Iterable[Setting]) -> dict[str, Unit]:
@@ -214,9 +263,17 @@ class _Vehicle:
         self._file = file
         self._tables_read = tables_read
         self._units: dict[str, Unit] = {}
+        with at(f"{path}: {CONSTANTS}"):
+            self.constants = raw_values.flattened(file.constants)
+        by_signal = {f"{CONSTANTS}.{name}": name for name in self.constants}
+        self._followers: dict[str, list[Key]] = {}  # the parameters that each constant feeds
         for name, entry in file.units.items():
             with at(f"{path}: units.{name}.parameters"):
                 parameters = raw_values.flattened(entry.parameters)
+            for key, value in parameters.items():
+                if isinstance(value, str) and (constant := by_signal.get(value)):
+                    parameters[key] = self.constants[constant]
+                    self._followers.setdefault(constant, []).append(Key("parameter", name, key))
             self._units[name] = Unit(
                 entry.model, parameters, entry.version, entry.platform,
                 {key: Origin.of(value) for key, value in parameters.items()},
@@ -244,8 +301,6 @@ class _Vehicle:
             limits.require(len(file.tables), limits.TABLES, "tables")
             if file.constants and CONSTANTS in file.tables:
                 raise Refused(f"tables.{CONSTANTS}: the name is taken by [{CONSTANTS}]; rename the table")
-        with at(f"{path}: {CONSTANTS}"):
-            self.constants = raw_values.flattened(file.constants)
 
     def scenario(self, case: Case) -> Scenario:
         """Cases that differ only in parameters share the rest, which is built and checked once."""
@@ -258,16 +313,22 @@ class _Vehicle:
             validation.check_run_name(case.name)
         except Refused as error:
             raise placed(case.origin, error) from None
+        fed, mentions = [], case.mentions
+        for setting in (each for each in others if each.key.kind == "constant"):
+            for key in self._followers.get(setting.key.parameter, ()):
+                fed.append(setting._replace(key=key))
+                if words := case.mentions.get(f"{CONSTANTS}.{setting.key.parameter}"):
+                    mentions = {f"{key.owner}.{key.parameter}": words} | mentions
         return replace(
             common,
             name=case.name,
             origin=case.origin,
-            units=_with_parameters(common.units, case.settings),
+            units=_with_parameters(common.units, (*fed, *case.settings)),
             tables={**common.tables},  # code may change a case's
             resolutions={**common.resolutions},
             labels=case.labels | common.labels,
             seeming_labels=case.seeming_labels,
-            mentions=case.mentions,
+            mentions=mentions,
         )
 
     def _without_parameters(self, case: Case) -> Scenario:
@@ -276,6 +337,8 @@ class _Vehicle:
         units, entries, constants = dict(self._units), dict(file.tables), dict(self.constants)
         as_inputs = []
         stop_s = next((each.value for each in case.settings if each.key.kind == "stop"), file.stop)
+        with at(case.origin):
+            events = _events(file.events, case.settings)
         with at(f"{case.origin}: resolutions"):
             resolutions = raw_values.flattened(file.resolutions)
         # Models come first, so that a case's own pin outlasts its change of model.
@@ -285,7 +348,8 @@ class _Vehicle:
             if kind in times_s:
                 times_s[kind] = value
             elif kind == "constant":
-                if not self._is_read(f"{CONSTANTS}.{parameter}", stop_s):
+                is_read = self._is_read(f"{CONSTANTS}.{parameter}", stop_s, events)
+                if not is_read and parameter not in self._followers:
                     raise Refused(
                         f"{case.origin}: {CONSTANTS}.{parameter} would change nothing, as it reaches no "
                         "input, check or figure; connect it, or if it is for later checks, name it in keep"
@@ -301,7 +365,9 @@ class _Vehicle:
                     del resolutions[parameter]  # it goes last, or a more general one would always win
                 resolutions[parameter] = value
             elif kind == "file":
-                if not any(self._is_read(f"{owner}.{column}", stop_s) for column in self._columns[owner]):
+                if not any(
+                    self._is_read(f"{owner}.{column}", stop_s, events) for column in self._columns[owner]
+                ):
                     raise Refused(
                         f"{case.origin}: {owner}.file would change nothing, as no column reaches an input, "
                         f"check or figure; connect one with from = {quoted(owner + '.COLUMN')}"
@@ -309,7 +375,7 @@ class _Vehicle:
                 entries[owner] = replace(entries[owner], file=value)
             elif kind == "version":
                 units[owner] = replace(units[owner], version=value)
-            elif value != units[owner].model:  # the vehicle's pin belongs to the vehicle's model
+            elif kind == "model" and value != units[owner].model:  # a pin belongs to its model
                 units[owner] = replace(units[owner], model=value, version=None)
         with at(case.origin):
             _require_same_delays(file, times_s["step"])
@@ -336,8 +402,9 @@ class _Vehicle:
                     f"{key.owner}.file": self.file_labels[value]
                     for key, value, *_ in case.settings
                     if key.kind == "file"
-                },
-                events=file.events,
+                }
+                | {f"{k.owner}.{k.parameter}": str(v) for k, v, *_ in case.settings if k.kind == "event"},
+                events=events,
                 solver=file.solver,
                 vehicle_units=self._changed_units(tables),
             )
@@ -402,17 +469,17 @@ class _Vehicle:
                             "one unit, or a sweep for each"
                         )
 
-    def _is_read(self, column: str, stop_s: float) -> bool:
+    def _is_read(self, column: str, stop_s: float, events: Sequence[Event]) -> bool:
         """Of a table or of the constants. Events that last all through a run hide a connection."""
         kept = (each for each in self._file.keep or () if each.startswith(f"{column.partition('.')[0]}."))
         targets = (
             wire.target for wire in self._file.connections if wire.source == column and wire.factor != 0
         )
-        is_fed = any(not self._is_hidden(each, stop_s) for each in targets)
+        is_fed = any(not self._is_hidden(each, stop_s, events) for each in targets)
         return is_fed or column in self._shown or patterns.fits(column, kept)
 
-    def _is_hidden(self, target: str, stop_s: float) -> bool:
-        events = (each for each in self._file.events if each.input == target and each.add is None)
+    def _is_hidden(self, target: str, stop_s: float, all_events: Sequence[Event]) -> bool:
+        events = (each for each in all_events if each.input == target and each.add is None)
         spans = [(each.at, stop_s if each.until is None else each.until) for each in events]
         return bool(spans) and validation.covers(spans, stop_s)
 

@@ -28,11 +28,12 @@ from convoy.text import quoted, suggestion
 
 _TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
 _RESOLUTIONS = "resolutions"
+EVENT_KEYS = ("at", "until", "set", "add")
 _TEXT_KINDS = ("model", "version", "file")
 _FORMULAS_ERROR = re.compile(r"#N/[ABD]|#NV|#[¡¿]?[A-ZÄÖÜ/0]{3,12}[!?]|Err:\d{3}")  # in several languages
 _TABLE_SUFFIXES = (".csv", ".tsv", ".txt", ".xlsx", ".xlsm", ".mf4", ".mdf", ".dat", ".mat")
 
-Kind = Literal["step", "stop", "model", "version", "file", "constant", "parameter", "resolution"]
+Kind = Literal["step", "stop", "model", "version", "file", "constant", "parameter", "resolution", "event"]
 
 
 class SweepEntry(Struct, frozen=True):
@@ -92,7 +93,18 @@ class _Columns(NamedTuple):
 class Keys:
     """What the headings of a sweep mean for one vehicle."""
 
-    def __init__(self, units: Collection[str], tables: Collection[str], constants: Collection[str]) -> None:
+    def __init__(
+        self,
+        units: Collection[str],
+        tables: Collection[str],
+        constants: Collection[str],
+        events: Collection[str] = (),
+    ) -> None:
+        self._events = {
+            f"events.{name}.{key}": Key("event", "events", f"{name}.{key}")
+            for name in events
+            for key in EVENT_KEYS
+        }
         self._constants = {f"{CONSTANTS}.{name}": Key("constant", CONSTANTS, name) for name in constants}
         self._units, self._tables = units, tables
         self.example = f"{next(iter(units), 'UNIT')}.PARAMETER"
@@ -106,6 +118,8 @@ class Keys:
     def find(self, text: str) -> Key | None:
         if text.lower() in ("step", "stop"):
             return Key("step" if text.lower() == "step" else "stop")
+        if text in self._events:
+            return self._events[text]
         if text in self._constants:
             return self._constants[text]
         owner, _, rest = text.partition(".")
@@ -136,7 +150,9 @@ class Keys:
             return key
         rest = text.partition(".")[2] or "model"
         known = ["stop", "step", *(f"{t}.file" for t in self._tables), *(f"{u}.{rest}" for u in self._units)]
-        raise Refused(f"cannot set {quoted(text)}{suggestion(text, [*known, *self._constants])}")
+        raise Refused(
+            f"cannot set {quoted(text)}{suggestion(text, [*known, *self._constants, *self._events])}"
+        )
 
 
 def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
@@ -200,12 +216,21 @@ def _spelled(key: Key) -> str:
     return f"{key.owner}.{key.parameter or key.kind}" if key.owner else key.kind
 
 
+def seconds(value: Value) -> Value:
+    """Of a number, or of a time with its unit."""
+    return scalar(value, Variable("time", unit="s"))
+
+
+def _is_time(key: Key) -> bool:
+    return key.kind in ("step", "stop") or (key.kind == "event" and key.parameter.endswith((".at", ".until")))
+
+
 def _setting(
     key: Key, value: Value, written_in: Path, spelled: str | None = None, unstated: bool = False
 ) -> Setting:
     with at(_spelled(key)):
-        if key.kind in ("step", "stop"):
-            value = scalar(value, Variable(key.kind, unit="s"))
+        if _is_time(key):
+            value = seconds(value)
         elif key.kind in _TEXT_KINDS:
             value = scalar(value, Variable(key.kind, "String"))
     if key.kind == "file":
@@ -369,8 +394,10 @@ def _allow_plain(sheet: spreadsheet.Sheet, key: Key, columns: _Settings, units: 
     """Refuses plain numbers where that needs no model. The resolver judges parameters and constants."""
     if key.kind == "resolution" and units != "inputs":
         raise Refused('a resolution is in its input\'s unit; if these are, add units = "inputs" to [sweep]')
-    if key.kind in ("step", "stop") and (named := time_columns.other_unit_named(sheet, columns)):
-        raise Refused(f'{named} may be its unit; state that, as with units.{key.kind} = "s" in [sweep]')
+    if key.kind == "event" and not _is_time(key) and units != "inputs":
+        raise Refused('an event is in its input\'s unit; if these are, add units = "inputs" to [sweep]')
+    if _is_time(key) and (named := time_columns.other_unit_named(sheet, columns)):
+        raise Refused(f'{named} may be its unit; state that, as with units.{_spelled(key)} = "s" in [sweep]')
 
 
 def _is_units(

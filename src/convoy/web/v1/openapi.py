@@ -13,7 +13,11 @@ _TEXT = {"type": "string"}
 _FILES = {"type": "array", "items": {"type": "string", "format": "binary"}}
 _ID = {"name": "id", "in": "path", "required": True, "schema": _TEXT}
 _KEY = {"name": "Idempotency-Key", "in": "header", "required": True, "schema": _TEXT}
-_FORM = {"type": "object", "required": ["scenario"], "properties": {"scenario": _FILES, "file": _FILES}}
+_FORM = {
+    "type": "object",
+    "required": ["scenario"],
+    "properties": {"scenario": _FILES, "file": _FILES, "set": {"type": "array", "items": _TEXT}},
+}
 _FILE: dict[str, Any] = {"application/octet-stream": {}}
 
 

@@ -29,6 +29,7 @@ class Upload:
 
     def __init__(self, form: bytes) -> None:
         self.scenarios: list[Path] = []
+        self.overlays: list[str] = []  # each as `--set` takes it
         self._places: dict[str, str | None] = {}  # by file name: where the sender has it, once that is known
         message = email.message_from_bytes(form, policy=email.policy.HTTP)
         if message.get_content_type() != "multipart/form-data" or message.defects:
@@ -39,6 +40,12 @@ class Upload:
                 part.get_payload(decode=True),
             )
             name = _base_name(part.get_filename(""))
+            if field == "set" and isinstance(content, bytes):
+                try:
+                    self.overlays.append(content.decode())
+                except UnicodeDecodeError:
+                    raise Refused("a part `set` is not UTF-8 text") from None
+                continue
             if field not in ("scenario", "file") or not name or not isinstance(content, bytes):
                 raise Refused("each part of the form must be a file with its name, as `scenario` or `file`")
             self._add(name, content, field == "scenario")
@@ -63,7 +70,7 @@ class Upload:
         if name not in self._places:
             raise Refused(f"{within}: {quoted(written)} was not sent; add it to the form as a `file`")
         place = posixpath.normpath(
-            posixpath.join(posixpath.dirname(self._places[within.name] or ""), written)
+            posixpath.join(posixpath.dirname(self._places.get(within.name) or ""), written)
         )
         if self._places[name] not in (None, place):
             raise Refused(f"{quoted(self._places[name])} and {quoted(place)} have one file name; rename one")
@@ -79,7 +86,7 @@ def _read() -> bytes:
     try:
         upload = Upload(sys.stdin.buffer.read())
         toml_file.finder.set(upload.find)
-        return pack_scenarios(load_all(upload.scenarios))
+        return pack_scenarios(load_all(upload.scenarios, upload.overlays))
     except MemoryError:
         pass  # the error holds on to what took the memory
     raise Refused(f"the files cannot be read in {_MEMORY_BYTES >> 30} GiB of memory; use `convoy submit`")
