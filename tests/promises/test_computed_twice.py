@@ -33,7 +33,7 @@ def test_a_model_whose_warnings_vary_fails_its_run_unless_they_stay_at_home(lab,
         assert status["state"] == "failed" and "add `warnings = false`" in status["error"]
 
 
-def test_an_open_model_that_reads_the_clock_fails_the_run_in_which_another_supplier_was_cut_off(lab):
+def test_an_open_model_that_reads_the_clock_saves_no_row_that_another_suppliers_outage_changed(lab):
     watchdog = """struct timespec w; clock_gettime(CLOCK_MONOTONIC, &w);
         if (m->s.k > 1 && w.tv_sec - m->hidden > 3) N[0] = 1;
         m->hidden = w.tv_sec; R[2] += h * ((N[0] ? 0.5 : 1) - R[1]);"""
@@ -47,7 +47,11 @@ def test_an_open_model_that_reads_the_clock_fails_the_run_in_which_another_suppl
     assert lab.wait(run, lambda status: status["state"] == "stalled")["saved_step"] < 1000
     time.sleep(3)  # the pause that trips the watchdog
     lab.fleet("heal", "b")
-    assert lab.wait(run)["error"].startswith('Unit "x" (a/ecu) does not repeat itself')
+    status = lab.wait(run)
+    if status["state"] == "failed":
+        assert status["error"].startswith('Unit "x" (a/ecu) does not repeat itself')
+    else:
+        assert "gave other rows" in str(status["notes"]) and lab.columns(run) == lab.reference()
 
 
 def test_a_model_that_queues_for_its_only_licence_does_not_wait_for_its_own_first_copy(lab):

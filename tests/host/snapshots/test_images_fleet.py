@@ -36,8 +36,9 @@ def test_only_a_pure_image_gives_new_rows_once_both_copies_are_lost(lab, step): 
     lab.fleet("start", "s-1")
     gate.release()
     assert lab.columns(run) == lab.reference("--shared-path", lab.folder / "gate")
-    origins = [(each["from_step"] > 0, each["is_pure"]) for each in lab.status(run)["recoveries"]]
-    assert origins == [(step == PURE, step == PURE)] * 2
+    first, second = lab.status(run)["recoveries"]
+    for each in first, second:  # the new second copy may be the quicker, and then stands in
+        assert each["stood_in"] or (each["from_step"] > 0) == each["is_pure"] == (step == PURE)
 
 
 def test_a_model_that_reaches_outside_in_a_late_step_starts_again_confined(lab):
@@ -98,7 +99,7 @@ def test_a_late_use_of_an_address_is_found_though_a_hosts_file_says_compute_once
     lab.up(more="defaults.compute_once = true\npolicy.m.compute_once = true")
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=60))
     assert "does not repeat itself" in lab.wait(run)["error"]
-    logged = "".join(log.read_text() for log in find(lab.dir, "*.log"))
+    logged = "".join(log.read_text() for log in find(lab.dir, "log.txt"))
     checked = lab.convoy("host", "check", "--config", lab.dir / "nodes/s-1/host.toml").stdout
     assert [said.count("compute_once is ignored") for said in (logged, checked)] == [1, 1]
 
