@@ -27,7 +27,7 @@ y += 1 + (restored && gain == 2 && y + 1 >= {WRONG_STEP});
 
 
 def restorable_lines(folder, saved_step):
-    files = find(folder, "vaults/ash/snapshots/*/*.whole")
+    files = find(folder, "ash/snapshots/*/*.whole")
     return {f.parent for f in files if int(f.name.partition("-")[0]) + SNAPSHOT_MARGIN_STEPS <= saved_step}
 
 

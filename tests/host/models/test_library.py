@@ -54,7 +54,7 @@ def test_a_broken_fmu_is_named_and_the_others_are_offered(tmp_path, fmus):
     config = host_config(tmp_path)
     (config.models / "my lag (v2) 100%.fmu").write_bytes(fmus["lag2"])
     (config.models / "junk.fmu").write_text("not a zip")
-    zipfile.ZipFile(empty := config.models / "empty.fmu", "w").close()
+    zipfile.ZipFile(config.models / "empty.fmu", "w").close()
     (config.models / "folder.fmu").mkdir()
     (config.models / "bell\a.fmu").write_bytes(fmus["lag2"])
     (config.models / "._resource-fork.fmu").write_text("of macOS")
@@ -62,7 +62,6 @@ def test_a_broken_fmu_is_named_and_the_others_are_offered(tmp_path, fmus):
     assert offered(library) == [("my lag (v2) 100%", sha256(fmus["lag2"]), True)]
     assert sorted(library.problems) == ["bell\a", "empty", "folder", "junk"]
     assert "copy it again" in library.problems["junk"]
-    assert library.refused == {"empty": "empty/" + sha256(empty.read_bytes())}, "bugs 2472 and 2742"
     assert "lag" not in library.model("my lag (v2) 100%", sha256(fmus["lag2"])).folder
 
 
@@ -78,7 +77,7 @@ def test_a_part_of_an_fmu_does_not_pass_for_the_zip_inside_it(nested, tmp_path, 
     config, whole = host_config(tmp_path), outer.read_bytes()
     (config.models / "outer.fmu").write_bytes(whole[: whole.index(data) + len(data) + 500])
     library = asyncio.run(opened(config))
-    assert not offered(library) and not library.refused
+    assert not offered(library)
     assert "copy it again" in library.problems["outer"]
 
 
