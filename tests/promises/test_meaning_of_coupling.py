@@ -63,7 +63,7 @@ def by_groups(plan, lab, random):
             groups[at] = made(marks.group.spec)
             groups[at].start()
             groups[at].restore(lab.folder / "state")
-        released = exact.ready_step()
+        released = exact.ready_step
         yield sheet.whole(exact.saved_step + 1, released - exact.saved_step)
         exact.note_saved(released)
 
