@@ -224,7 +224,7 @@ class CustomerRequests:
                 batch.id, batch.customer, directory.count_runs(batch), batch.submitted_at, batch.priority,
                 batch.submitted_by, next(iter(directory.cancellations.get(batch.id, {}).values()), None),
                 directory.last_deletion(batch.id), directory.kept.get(batch.id),
-                is_archived=bool(seal), has_rows=not seal or seal.has_rows,
+                is_archived=bool(seal), has_rows=not seal or seal.has_rows, name=batch.name,
             )  # fmt: skip
 
         own = (batch for batch in directory.by_age() if customer in (None, batch.customer))

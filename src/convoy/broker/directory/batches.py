@@ -75,6 +75,7 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
     cold: bool = False  # no earlier run's rows serve its runs as guesses
     is_recovered: bool = False  # from an earlier cluster, so its submitter may have no key in this one
     continues: str = ""  # a run that lost its brokers. This batch's only run goes on from that one's rows
+    name: str | None = None  # it stands for the company's newest batch that has it
 
     @property
     def details(self) -> Details:

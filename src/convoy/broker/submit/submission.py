@@ -10,6 +10,7 @@ A try that never gets to 3 leaves logs that belong to no batch; `Held.sweep` fre
 """
 
 import logging
+import re
 import secrets
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -52,6 +53,7 @@ from convoy.master.placement.dealing import Dealer
 from convoy.scenario.model import limits
 from convoy.scenario.model.definition import at
 from convoy.scenario.model.plan import Plan
+from convoy.text import quoted
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.peers import NewRun, Store
 from convoy.wire.messages.requests import Accepted, Check, Checked, Submit, Submitted
@@ -113,6 +115,17 @@ class _Outcome(NamedTuple):
     notes: list[str]
 
 
+def _require_usable(name: str) -> None:
+    """A batch's name goes into commands and addresses, where ids and two words already have a meaning."""
+    if not re.fullmatch(r"\w[\w.-]{0,63}", name):
+        raise Refused(
+            f"{quoted(name)} cannot name a batch; use 1 to 64 letters, digits and underscores, "
+            "with dots or hyphens after the first"
+        )
+    if name in ("last", "previous") or batches.split(name)[0]:
+        raise Refused(f"{quoted(name)} cannot name a batch, as it already has a meaning; choose another")
+
+
 class Submissions:
     """Checks batches of scenarios, and stores those that are submitted."""
 
@@ -139,6 +152,8 @@ class Submissions:
             raise Refused(f"a submission's key has 1 to {_MAX_KEY_LENGTH} characters")
         if abs(request.priority) > MAX_PRIORITY:
             raise Refused(f"the priority must lie between -{MAX_PRIORITY} and {MAX_PRIORITY}")
+        if request.name is not None:
+            _require_usable(request.name)
         batch_id = batches.batch_id(self._random.getrandbits(64))
         with ExitStack() as turn:
             work = await self._begin(turn, who.company, batch_id, request, gone)
@@ -162,6 +177,9 @@ class Submissions:
             options = f"priority {batch.priority}, {'with' if batch.scouts else 'no'} scouts"
             options += ", cold" if batch.cold else ", not cold"
             raise Refused(f"this key was used with other options ({options}), in {whose}; choose a new key")
+        if batch.name != request.name:
+            called = f"the name {quoted(batch.name)}" if batch.name else "no name"
+            raise Refused(f"this key was used with {called}, in {whose}; choose a new key")
         return Proposal(None)
 
     def accepted(self, customer: str, key: str) -> Submitted:
@@ -198,7 +216,7 @@ class Submissions:
         return Batch(
             batch_id, customer, request.key, digest, submitted_at, request.priority, count, packed,
             who.name, request.scouts, len(tables), disk_use, secrets.token_bytes(16), len(later.names),
-            len(stored_parts), request.cold,
+            len(stored_parts), request.cold, name=request.name,
         )  # fmt: skip
 
     # Resolving

@@ -15,7 +15,7 @@ Profile = Annotated[
 ]
 Json = Annotated[bool, typer.Option("--json", help="Print one JSON document and nothing else.")]
 Files = Annotated[list[Path], typer.Argument(metavar="FILE...", help="Scenario files, or folders of them.")]
-Target = Annotated[str, typer.Argument(metavar="RUN|BATCH", help="An id, a run's name, or `last`.")]
+Target = Annotated[str, typer.Argument(metavar="RUN|BATCH", help="An id, a name, or `last`.")]
 Id = Annotated[str, typer.Argument(metavar="RUN|BATCH", help="The id of a run or a batch.")]
 NoScouts = Annotated[bool, typer.Option("--no-scouts", help="Step in lockstep: no model ever sees a guess.")]
 Wait = Annotated[bool, typer.Option("--wait", help="Show progress until every run has ended.")]

@@ -187,11 +187,12 @@ def batches(
     else:
         rows = (
             [
-                *(b.id, moment(b.submitted_at), b.submitted_by, b.runs, b.priority or None, b.customer),
+                *(b.id, b.name, moment(b.submitted_at), b.submitted_by),
+                *(b.runs, b.priority or None, b.customer),
                 *(act(b.cancelled), act(b.deleted), act(b.kept)),
                 ("yes" if b.has_rows else "figures only") if b.is_archived else None,
             ]
             for b in found
         )
         acts = ["cancelled", "deleted", "kept", "archived"]
-        table(["batch", "submitted", "by", ">runs", ">priority", "customer", *acts], rows)
+        table(["batch", "name", "submitted", "by", ">runs", ">priority", "customer", *acts], rows)

@@ -55,7 +55,7 @@ def compare(
         after = "last" if after is None else after
         if before in (None, "previous"):
             first = client.status(after)[0]
-            if after in ("last", first.batch):
+            if after == "last" or after not in (first.id, first.name):
                 before, after = client.batch_before(first.batch), first.batch
             else:
                 before, after = client.run_before(first).id, first.id

@@ -38,6 +38,9 @@ def submit(
         str | None,
         typer.Option(help="Any text of yours. Submitting with it again gives the same batch back."),
     ] = None,
+    name: Annotated[
+        str | None, typer.Option(help="Name the batch. A name stands for your company's newest so named.")
+    ] = None,
     only_id: Annotated[bool, typer.Option("--id", help="Print only the batch's id, for scripts.")] = False,
     as_json: options.Json = False,
     profile: options.Profile = None,
@@ -51,7 +54,9 @@ def submit(
         raise Refused("give either --id or --json")
     timeout_s = seconds(timeout)
     with Client(profile) as client:
-        accepted = client.submit(files, priority=priority, scouts=not no_scouts, key=key, cold=cold)
+        accepted = client.submit(
+            files, priority=priority, scouts=not no_scouts, key=key, cold=cold, name=name
+        )
         if only_id:
             say(accepted.batch)
         with contextlib.redirect_stdout(sys.stderr) if only_id else contextlib.nullcontext():
@@ -170,7 +175,7 @@ def status(
     targets: Annotated[
         list[str] | None,
         typer.Argument(
-            metavar="[RUN|BATCH]...", help="Ids, runs' names, or your `last` [default: the newest batches]."
+            metavar="[RUN|BATCH]...", help="Ids, names, or your `last` [default: the newest batches]."
         ),
     ] = None,
     everything: Annotated[bool, typer.Option("--all", help="List every run of a large batch.")] = False,

@@ -165,6 +165,16 @@ class Following:
         newest = self._completed(first, "status", brief=True, current=True)
         named = [run for run in newest.runs if run.name == target]
         own = [run for run in named if run.submitted_by == newest.asker]
+        if batch := next((each for each in reversed(self.batches()) if each.name == target), None):
+            rival = (own or named)[-1] if named else None
+            if rival and (
+                rival.batch != batch.id or batch.runs > 1
+            ):  # a batch's only run means the same as it
+                raise Refused(
+                    f"{quoted(target)} names both a batch and a run; give the batch's id, {batch.id}, "
+                    f"or the run's, {rival.id}"
+                )
+            return batch.id
         unknown = [run for run in named if run.submitted_by is None]  # from before that was recorded
         if own and unknown and named.index(unknown[-1]) > named.index(own[-1]):
             raise Refused(

@@ -56,16 +56,17 @@ class Judging(Reading):
         """Last night's: its submitter's newest earlier batch with over half of its runs' names.
 
         Failing that, the one with the most. So a few runs that were repeated do not stand for the night.
+        For a named batch, an earlier one of that name comes before all these.
         """
         runs = self.status(batch, brief=True)
         names = {run.name for run in runs}
         batches = self.batches()
-        customer = next((each.customer for each in batches if each.id == runs[0].batch), None)
-        earlier = [
-            each
-            for each in itertools.takewhile(lambda each: each.id != runs[0].batch, batches)
-            if each.customer == customer and each.submitted_by in (None, runs[0].submitted_by)
-        ]
+        customer, name = next(((b.customer, b.name) for b in batches if b.id == runs[0].batch), (None, None))
+        before = itertools.takewhile(lambda each: each.id != runs[0].batch, batches)
+        earlier = [each for each in before if each.customer == customer]
+        if namesakes := [each for each in earlier if name and each.name == name]:
+            return namesakes[-1].id
+        earlier = [each for each in earlier if each.submitted_by in (None, runs[0].submitted_by)]
         best, most = None, 0
         for each in reversed(earlier[-_BATCHES_SEARCHED:]):
             if each.runs > most:

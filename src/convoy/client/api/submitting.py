@@ -66,14 +66,16 @@ class Submitting(Following):
         scouts: bool = True,
         key: str | None = None,
         cold: bool = False,
+        name: str | None = None,
     ) -> requests.Submitted:
         """Submit all the scenarios as one batch, or none. A `key` used before gets its batch back.
 
-        With `cold`, no earlier run's rows serve as guesses.
+        With `cold`, no earlier run's rows serve as guesses. A `name` is a target from then on, which
+        stands for the company's newest batch so named.
         """
         key = str(key or secrets.token_hex(16))
         advice = f"To try again with no risk of a second batch, use the key {key}"
-        return self._submit(scenarios, priority, scouts, key, advice, cold)
+        return self._submit(scenarios, priority, scouts, key, advice, cold, name)
 
     def _submit(
         self,
@@ -83,11 +85,13 @@ class Submitting(Following):
         key: str,
         advice: str,
         cold: bool = False,
+        name: str | None = None,
     ) -> requests.Submitted:
         """`advice` is for a caller who gets no answer."""
+        name = None if name is None else str(name)
         packed = packed_batch.pack_scenarios(load_scenarios(scenarios))
         try:
-            request = requests.Submit(key, packed, operator.index(priority), bool(scouts), bool(cold))
+            request = requests.Submit(key, packed, operator.index(priority), bool(scouts), bool(cold), name)
             return self.session.ask(request, requests.Submitted)
         except Unavailable as error:
             raise Unavailable(f"{error}\n{advice}") from None

@@ -104,7 +104,9 @@ class Front:
                 await self._decide(who, rq.Submit(key, b"", ticket=issued.ticket))
             return failure({_Busy: 429, _TooLarge: 413}.get(type(error), 400), str(error))
         self._token(request)  # it may have ended meanwhile
-        submit = rq.Submit(key, packed, asked.priority, asked.scouts, asked.cold, ticket=issued.ticket)
+        submit = rq.Submit(
+            key, packed, asked.priority, asked.scouts, asked.cold, asked.name, ticket=issued.ticket
+        )
         reply = await self._decide(who, submit)
         return json_response(Batch(reply.batch, reply.runs, reply.notes))
 

@@ -21,6 +21,7 @@ class SubmitQuery(NoQuery):
     priority: int = 0
     scouts: bool = True
     cold: bool = False
+    name: Annotated[str, Meta(description="Stands for your company's newest batch so named.")] | None = None
 
 
 class StatusQuery(NoQuery):

@@ -114,6 +114,7 @@ class Submit(Change):
     priority: int = 0
     scouts: bool = True
     cold: bool = False
+    name: str | None = None  # of the batch
 
 
 class Check(Request):
@@ -222,6 +223,7 @@ class BatchStatus(Struct):
     kept: Act | None = None  # so that the retention spares it
     is_archived: bool = False
     has_rows: bool = True  # False: the retention has left only its statuses and its report
+    name: str | None = None
 
 
 class Batches(Reply):
