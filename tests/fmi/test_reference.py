@@ -24,7 +24,7 @@ def both_ways(bench, folder, units, links, steps):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_a_random_graph_gives_what_fmpy_gives(bench, tmp_path, monkeypatch, seed):
-    monkeypatch.setattr(plain_loop, "BLOCK_BYTES", 1000)
+    monkeypatch.setattr("convoy.scenario.semantics.wiring.BLOCK_BYTES", 1000)
     rng = random.Random(seed)
     units = {
         f"unit{index}": (

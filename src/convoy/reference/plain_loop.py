@@ -1,26 +1,20 @@
 """The contract's plain loop on one machine, for someone who holds all of a scenario's FMUs.
 
 It shares the FMI calls with the cluster and nothing else: every unit is alone in its Group and takes one
-step at a time, and every input is worked out here from the rows so far: which rows it reads, their
-mean, its conversion and its events.
+step at a time, and every input is worked out from the rows so far, by `semantics.wiring`.
 """
 
 import math
 import os
-import struct
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import nullcontext
-from functools import reduce
+from functools import partial
 from itertools import accumulate, chain, islice, pairwise
-from operator import add
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from convoy.fmi.package import cell_layout
 from convoy.fmi.package.model import Model
@@ -28,82 +22,15 @@ from convoy.fmi.run import progress
 from convoy.fmi.run.group import Group, ModelError
 from convoy.fmi.run.unit_process import Remote
 from convoy.scenario.model import elements, sized_variables
-from convoy.scenario.model.interface import CELL_BYTES, FLOATS, Variable
-from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, Override, Plan, Source
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Feed, GroupSpec, Plan
 from convoy.scenario.semantics.init_search import Search, Symptom
 from convoy.scenario.semantics.initialisation import Care, Gaps, Moment, Rounds, Treatments
 from convoy.scenario.semantics.stop_watch import StopWatcher
-from convoy.scenario.semantics.table_sampling import table_rows
+from convoy.scenario.semantics.wiring import Wire, Wiring, first_cells, wires_of
 from convoy.wire.messages.status import Warnings
 
-BLOCK_BYTES = 1 << 20
-
-_FORMS = {"Float64": "<d", "Float32": "<f4x"}
-
-Cells = NDArray[np.uint64]
 Make = Callable[[GroupSpec, list[Model], Path, int, Care], Group | Remote]
-
-
-class _Wire(NamedTuple):
-    """One cell of a connected input."""
-
-    cell: int  # of a row: the saved row, then the tables' columns
-    delay_steps: int
-    sample_steps: int
-    stride: int  # of its unit
-    average: bool
-    conversion: tuple[float, float] | None
-    resolution: float | None
-    output_type: str
-    input_type: str
-    map: dict[int, int]  # of cells
-    overrides: list[Override]  # unless the input is a float, their values are cells
-    start: int | None  # the cell that stands in for an output's, if it is not connected
-
-    @property
-    def is_plain(self) -> bool:
-        """Whether the input gets its output's cell as it is."""
-        changes = self.average, self.conversion, self.resolution, self.map, self.overrides
-        return self.output_type == self.input_type and not any(changes)
-
-
-def _wires(
-    feed: Feed,
-    variable: Variable,
-    model: Model,
-    stride: int,
-    sources: tuple[Source, ...],
-    starts: list[int],
-    own: int,
-) -> Iterator[_Wire]:
-    """One for each cell of a feed. `starts` has each producer's first cell, and `own` is its group's."""
-    value_cells = variable.cells // max(math.prod(variable.shape), 1)
-
-    def cell_of(value: object, at: int) -> int:
-        encoded = cell_layout.encode(model, replace(variable, shape=()), value, value_cells)
-        return int(np.frombuffer(encoded, np.uint64)[at % value_cells])
-
-    pairs = {old % 2**64: new % 2**64 for old, new in feed.map}
-    for at in range(variable.cells):
-        cell, kind, start = own + feed.cell + at, feed.cell_type or variable.type, None
-        timing: Feed | Source = feed
-        conversion, resolution = feed.conversion, feed.resolution
-        if feed.cell == UNCONNECTED:
-            cell, start = UNCONNECTED, cell_of(variable.start, at)
-        elif not feed.inside:
-            timing = source = sources[feed.cell + at]
-            cell, kind = starts[source.producer] + source.cell, source.widened or kind
-            if source.resolution:
-                conversion, resolution = (source.factor, source.offset), source.resolution
-        overrides = [
-            each if variable.type in FLOATS else replace(each, value=cell_of(each.value, at))
-            for each in feed.overrides
-            if each.element == at // value_cells
-        ]
-        yield _Wire(
-            cell, timing.delay_steps, timing.sample_steps, stride, timing.average,
-            conversion, resolution, kind, variable.type, pairs, overrides, start,
-        )  # fmt: skip
 
 
 class _Unit(NamedTuple):
@@ -178,14 +105,13 @@ class _System:
         self.moment: Moment = "setup"
         self._plan = plan
         self._treatments = treatments
-        self._wires: list[_Wire] = []
+        self._wires: list[Wire] = []
 
     def instantiate(
         self, models: Mapping[str, Model], folder: Path, progress_folder: Path | None, make: Make
     ) -> None:
         plan, wires, treatments = self._plan, self._wires, self._treatments
-        widths = [group.spec.output_cells for group in plan.groups] + [len(t.columns) for t in plan.tables]
-        starts = [sum(widths[:index]) for index in range(len(widths))]
+        starts = first_cells(plan)
         for start, group in zip(starts, plan.groups, strict=False):
             for unit in group.spec.units:
                 model = sized_variables.fitted(models[unit.sha256], unit.parameters, unit.may_end)
@@ -197,7 +123,15 @@ class _System:
                     whole = replace(whole, start=elements.with_starts(given, whole))
                     variable = elements.part(whole, feed.index).variable
                     feeds.append(Feed(feed.variable, len(wires) - first, index=feed.index))
-                    wires += _wires(feed, variable, model, unit.stride, group.sources, starts, start)
+                    wires += wires_of(
+                        feed,
+                        variable,
+                        partial(cell_layout.encode, model),
+                        unit.stride,
+                        group.sources,
+                        starts,
+                        start,
+                    )
                 output_cells = sum(
                     variable.cells for variable in model.outputs if variable.name in unit.outputs
                 )
@@ -223,7 +157,7 @@ class _System:
 
     def initialise(self) -> bytes:
         """Gives row 0."""
-        self.wiring = wiring = _Wiring(self._plan, self._wires)
+        self.wiring = wiring = Wiring(self._plan, self._wires)
         self.moment, units = "reading", self.units
         rounds = Rounds(self._plan, self._treatments)
         places, tables = next(wiring.prepare(0, 1))
@@ -258,73 +192,7 @@ class _System:
             unit.group.close()
 
 
-class _Wiring:
-    """Keeps the rows that a connection can still reach, and picks each step's inputs from them."""
-
-    def __init__(self, plan: Plan, wires: list[_Wire]) -> None:
-        self._plan = plan
-        self._cells = np.array([wire.cell for wire in wires], np.int64)
-        self._delays = np.array([wire.delay_steps for wire in wires], np.int64)
-        self._samples = np.array([wire.sample_steps for wire in wires], np.int64)
-        self._strides = np.array([wire.stride for wire in wires], np.int64)
-        reaches = self._delays + self._samples + 2 * (self._strides - 1)
-        self._depth = min(int(reaches.max(initial=1)), plan.steps + 1)
-        self._width = plan.row_cells + sum(len(table.columns) for table in plan.tables)
-        self._rows = memoryview(bytearray(max(self._depth * self._width, 1) * CELL_BYTES))
-        self._flat: Cells = np.frombuffer(self._rows, np.uint64)
-        self._changing = [(index, wire) for index, wire in enumerate(wires) if not wire.is_plain]
-        self.block_steps = max(BLOCK_BYTES // (CELL_BYTES * max(self._width, len(wires), 1)), 1)
-
-    def prepare(self, first_step: int, count: int) -> Iterator[tuple[NDArray[np.int64], bytes]]:
-        """For each step: where its inputs lie, and its row of the tables."""
-        steps = np.arange(first_step, first_step + count)[:, None]
-        rows = np.where(self._delays > 0, np.maximum(steps - self._strides + 1 - self._delays, 0), steps)
-        rows = rows // self._samples * self._samples
-        tables = [np.zeros((count, 0), np.uint64)]
-        for table in self._plan.tables:
-            values = table_rows(table, self._plan.step_s, first_step, count)
-            tables.append(np.frombuffer(values, np.uint64).reshape(count, -1))
-        return zip(rows % self._depth * self._width + self._cells, map(bytes, np.hstack(tables)), strict=True)
-
-    def store(self, step: int, row: bytes) -> None:
-        start = step % self._depth * len(row)
-        self._rows[start : start + len(row)] = row
-
-    def inputs(self, step: int, places: NDArray[np.int64], only: slice | None = None) -> bytes:
-        """Those of the units that take this step, or `only` these bytes. The rest mean nothing."""
-        cells = self._flat[places]
-        with np.errstate(all="ignore") if self._changing else nullcontext():
-            for index, wire in self._changing:
-                if step % wire.stride == 0 and (not only or only.start <= index * CELL_BYTES < only.stop):
-                    cells[index] = self._changed(wire, step, int(places[index]))
-        return cells.tobytes()
-
-    def _changed(self, wire: _Wire, step: int, place: int) -> int:
-        """The cell that an input gets, from the row that has this place."""
-        count = wire.stride if wire.average and step else 1
-        last = max(step - wire.stride + 1 - wire.delay_steps, 0) if wire.delay_steps else step
-        places = (
-            place - min(back, last) * self._width for back in reversed(range(count))
-        )  # they wrap around
-        cells = [int(self._flat[each]) for each in places] if wire.start is None else [wire.start]
-        events = [each for each in wire.overrides if each.first_row <= step - wire.stride < each.end_row]
-        if wire.input_type not in FLOATS:
-            return int(events[-1].value) if events else wire.map.get(cells[0], cells[0])
-        form = _FORMS.get(wire.output_type, "<q")
-        value = reduce(add, (struct.unpack(form, cell.to_bytes(CELL_BYTES, "little"))[0] for cell in cells))
-        value /= count
-        if wire.conversion:
-            value = wire.conversion[0] * value + wire.conversion[1]
-        if wire.resolution:
-            value = np.rint(value / wire.resolution) * wire.resolution + 0.0
-        for event in events:
-            value = value + event.value if event.adds else event.value
-        if wire.input_type == "Float32":
-            return int(np.float32(value).view(np.uint32))
-        return int(np.float64(value).view(np.uint64))
-
-
-def _loop(plan: Plan, units: list[_Unit], wiring: _Wiring, row: bytes, attempts: Attempts) -> Iterator[bytes]:
+def _loop(plan: Plan, units: list[_Unit], wiring: Wiring, row: bytes, attempts: Attempts) -> Iterator[bytes]:
     stop_watcher = attempts.stop_watcher
 
     def stops(row: bytes) -> bool:

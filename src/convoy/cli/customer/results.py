@@ -19,6 +19,9 @@ def results(
     partial: Annotated[
         bool, typer.Option("--partial", help="Write the saved rows of unfinished runs.")
     ] = False,
+    inputs: Annotated[
+        bool, typer.Option("--inputs", help="Add what each connected input was given for each step.")
+    ] = False,
     signals: options.Signals = None,
     start_s: options.Start = None,
     stop_s: options.Stop = None,
@@ -41,6 +44,7 @@ def results(
             stop_s=stop_s,
             every=every,
             partial=partial,
+            inputs=inputs,
         )
     report_written(written, output, as_json)
 

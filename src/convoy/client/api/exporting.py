@@ -35,6 +35,7 @@ class Exporting(Reading):
         stop_s: float | None = None,
         every: int = 1,
         partial: bool = False,
+        inputs: bool = False,
     ) -> list[Written]:
         """Write the target's results into the folder `output`, or into the one file `output`.
 
@@ -46,7 +47,13 @@ class Exporting(Reading):
             self,
             runs,
             lambda run: self.result(
-                run, signals=wanted, start_s=start_s, stop_s=stop_s, every=every, partial=partial
+                run,
+                signals=wanted,
+                start_s=start_s,
+                stop_s=stop_s,
+                every=every,
+                partial=partial,
+                inputs=inputs,
             ),
         )
         if is_one_table(output, len(runs), format):

@@ -10,6 +10,8 @@ from convoy.client.api.following import JOBS_AT_ONCE, POLL_S, Following, Target,
 from convoy.client.base.parallel import in_parallel
 from convoy.client.base.wording import unfinished
 from convoy.errors import Refused, Unavailable
+from convoy.scenario.model.interface import Interface
+from convoy.scenario.model.plan import UnitSpec
 from convoy.wire.messages import requests
 from convoy.wire.messages.status import ENDED, RunStatus
 
@@ -36,16 +38,19 @@ class Reading(Following):
         stop_s: float | None = None,
         every: int = 1,
         partial: bool = False,
+        inputs: bool = False,
     ) -> "Result":
         """A run's values, to read with `.table()`, `.dataframe()`, `.batches()` or `.write(path)`.
 
-        With `partial`, a run that has not finished gives the rows that it has saved.
+        With `partial`, a run that has not finished gives the rows that it has saved. With `inputs`, each
+        connected input is a signal too, with what its unit was given for the row's step.
         """
+        from convoy.client.results.inputs import Inputs
         from convoy.client.results.result import Result
         from convoy.client.results.selection import Selection
 
         start_s, stop_s = (None if each is None else float(each) for each in (start_s, stop_s))
-        selection = Selection(patterns_of(signals), start_s, stop_s, operator.index(every))
+        selection = Selection(patterns_of(signals), start_s, stop_s, operator.index(every), bool(inputs))
         status = run if isinstance(run, RunStatus) and run.state in ENDED else self.run(run)
         deadline_s = time.monotonic() + self.session.timeout_s
         while status.saved_step is None:
@@ -60,8 +65,9 @@ class Reading(Following):
                 f"{_unfinished(status)}; ask for a partial result (--partial) to get the saved rows"
             )
         last_step = self._confirmed(status, status.saved_step)
+        plan = self._job_of(status).plan
         return Result(
-            self._job_of(status).plan,
+            plan,
             self.blocks_of(status.id),
             last_step,
             selection,
@@ -71,7 +77,24 @@ class Reading(Following):
             status.state,
             status.error,
             status.warnings.copy,
+            Inputs(plan, self._interface_of) if inputs else None,
         )
+
+    @functools.cached_property
+    def _interfaces(self) -> dict[tuple[str, str], Interface]:
+        """By supplier and SHA-256, so that a batch's runs need not each ask for them."""
+        return {}
+
+    def _interface_of(self, supplier: str, unit: UnitSpec) -> Interface:
+        if (key := (supplier, unit.sha256)) not in self._interfaces:
+            offered = self.models()
+            self._interfaces.update({(m.supplier, m.sha256): m for m in offered.models + offered.older})
+        if key not in self._interfaces:
+            raise Refused(
+                f"the inputs of {unit.name} cannot be worked out, as {supplier} no longer offers the build "
+                f"{unit.sha256[:12]} of {unit.model}; ask for the result without inputs"
+            )
+        return self._interfaces[key]
 
     def _confirmed(self, status: RunStatus, saved_step: int) -> int:
         """The last of these saved rows that can be had. A snapshot's get a moment to be confirmed."""
@@ -91,6 +114,7 @@ class Reading(Following):
         stop_s: float | None = None,
         every: int = 1,
         partial: bool = False,
+        inputs: bool = False,
     ) -> "BatchTable":
         """All the target's runs as one table, with their names and parameters as columns."""
         from convoy.client.batches.batch_table import BatchTable
@@ -99,7 +123,13 @@ class Reading(Following):
 
         def result(run: RunStatus) -> "Result":
             return self.result(
-                run, signals=wanted, start_s=start_s, stop_s=stop_s, every=every, partial=partial
+                run,
+                signals=wanted,
+                start_s=start_s,
+                stop_s=stop_s,
+                every=every,
+                partial=partial,
+                inputs=inputs,
             )
 
         return BatchTable(in_parallel(result, self.status(target), at_once=JOBS_AT_ONCE), partial)

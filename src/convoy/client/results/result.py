@@ -14,6 +14,7 @@ from convoy.client.base.files import Written, stopping
 from convoy.client.base.wording import unfinished
 from convoy.client.results import columns, export
 from convoy.client.results.columns import Cells
+from convoy.client.results.inputs import Inputs
 from convoy.client.results.manifest import MANIFEST_KEY, Digest, Manifest, describe
 from convoy.client.results.selection import Selection
 from convoy.errors import ConvoyError, Unavailable
@@ -53,6 +54,7 @@ class Result:
         state: State = "finished",
         error: str | None = None,
         warnings: Callable[[], dict[str, Warnings]] = dict,
+        inputs: Inputs | None = None,
     ) -> None:
         """`warnings` is asked once the rows have been read, as a reference result is computed only then."""
         self.state, self.error = state, error  # of its run
@@ -62,10 +64,12 @@ class Result:
         self.batch = batch
         self.stopped_by = stopped_by  # why the run finished early, if it did
         self.selection = selection
-        self.columns = selection.columns(plan)
+        self.columns = selection.columns(plan, inputs.columns if inputs else ())
+        names = {column.name for column in self.columns if column.variable.cells}
+        self._inputs = inputs if inputs and any(each.name in names for each in inputs.columns) else None
         self.steps = selection.steps(plan, last_step)
         self.schema: pa.Schema = columns.schema(self.columns)
-        self.has_table_columns = any(
+        self.has_table_columns = bool(plan.tables) and any(
             column.cell >= plan.row_cells and column.variable.cells for column in self.columns
         )
         self._blocks = blocks
@@ -106,7 +110,8 @@ class Result:
 
     @property
     def batch_rows(self) -> int:
-        return max(BATCH_BYTES // ((self.plan.row_cells + 1) * CELL_BYTES), LEAST_BATCH_ROWS)
+        cells = 1 + self.plan.row_cells + (self._inputs.cells if self._inputs else 0)
+        return max(BATCH_BYTES // (cells * CELL_BYTES), LEAST_BATCH_ROWS)
 
     def manifest(self) -> Manifest:
         """This reads all the rows, unless they have been read before."""
@@ -167,18 +172,25 @@ class Result:
         if held:
             yield np.concatenate(held)
 
+    def _rows_from(self, step: int) -> Iterator[tuple[int, Cells]]:
+        """Consecutive blocks, each with its first step. They end where one is missing."""
+        for first_step, count, data in self._blocks(step):
+            if stopping.is_set():
+                raise ConvoyError(f"{self.plan.name}: was not read to its end, as this process is stopping")
+            if first_step > step:
+                return
+            rows = np.frombuffer(data, "<u8").reshape(count, self.plan.row_cells)
+            if self.has_table_columns:
+                rows = np.hstack([rows, all_rows(self.plan, first_step, count)])
+            step = max(step, first_step + count)
+            yield first_step, rows
+
     def _pieces(self) -> Iterator[Cells]:
         wanted = self.steps
         if not wanted:
             return
-        for first_step, count, data in self._blocks(wanted.start):
-            if stopping.is_set():
-                raise ConvoyError(f"{self.plan.name}: was not read to its end, as this process is stopping")
-            if first_step > wanted.start:
-                break
-            rows = np.frombuffer(data, "<u8").reshape(count, self.plan.row_cells)
-            if self.has_table_columns:
-                rows = np.hstack([rows, all_rows(self.plan, first_step, count)])
+        start, inputs = wanted.start, self._inputs
+        for first_step, rows in inputs.appended(start, self._rows_from) if inputs else self._rows_from(start):
             piece = rows[wanted.start - first_step : wanted.stop - first_step : wanted.step]
             wanted = wanted[len(piece) :]
             yield piece

@@ -20,6 +20,7 @@ class Selection(Struct, frozen=True, omit_defaults=True):
     start_s: float | None = None
     stop_s: float | None = None
     every: int = 1
+    inputs: bool = False  # the connected inputs are signals too
 
     def __post_init__(self) -> None:
         if self.every < 1:
@@ -29,13 +30,14 @@ class Selection(Struct, frozen=True, omit_defaults=True):
         if self.start_s is not None and self.stop_s is not None and self.start_s > self.stop_s:
             raise Refused(f"the time range starts at {self.start_s:g} s, after its end at {self.stop_s:g} s")
 
-    def columns(self, plan: Plan) -> tuple[Column, ...]:
+    def columns(self, plan: Plan, inputs: tuple[Column, ...] = ()) -> tuple[Column, ...]:
         """The wanted columns, in the result's order."""
+        known = plan.columns + inputs
         if not self.signals:
-            return plan.columns
+            return known
         with at(plan.name):
-            wanted = patterns.select(self.signals, ["time", *(column.name for column in plan.columns)])
-        return tuple(column for column in plan.columns if column.name in wanted)
+            wanted = patterns.select(self.signals, ["time", *(column.name for column in known)])
+        return tuple(column for column in known if column.name in wanted)
 
     def steps(self, plan: Plan, last_step: int) -> range:
         """The wanted steps, of those up to `last_step`."""

@@ -48,7 +48,9 @@ def _status(client: Client, target: str, asked: routes.StatusQuery) -> routes.St
 def _results(client: Client, run: str, asked: routes.ResultQuery) -> Response:
     signals = signal_names(asked.signals) if asked.signals.startswith("[") else asked.signals
     status, span = client.run(run), {"start_s": asked.start, "stop_s": asked.stop}
-    result = client.result(status, signals=signals, every=asked.every, partial=asked.partial, **span)
+    result = client.result(
+        status, signals=signals, every=asked.every, partial=asked.partial, inputs=asked.inputs, **span
+    )
     response, written = downloads.of_result(result, asked.format, routes.RESULT_BYTES)
     response.headers |= {
         "Convoy-Rows": str(written.rows),

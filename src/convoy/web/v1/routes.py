@@ -48,6 +48,7 @@ class ResultQuery(NoQuery):
     stop: Annotated[float, Meta(description="In seconds.")] | None = None
     every: Annotated[int, Meta(ge=1)] = 1
     partial: Annotated[bool, Meta(description="Gives the saved rows of a run that has not finished.")] = False
+    inputs: Annotated[bool, Meta(description="Adds what each connected input was given.")] = False
 
 
 class Batch(Struct):
