@@ -14,9 +14,9 @@ connections = [
     { from = "west.x", to = "east.u", delay_steps = 50 },
     { from = "east.x", to = "west.u", delay_steps = 50 },
     { from = "west.x", to = "a.Float64_in", delay_steps = 3, sample_steps = 7, resolution = 0.001 },
-    { from = "west.x", to = "a.Float32_in", delay_steps = 0, factor = 1.1, offset = 3 },
+    { from = "ramp.v", to = "a.Float32_in", delay_steps = 0, factor = 1.1, offset = 3 },
     { from = "ramp.n", to = "a.Int32_in" },
-    { from = "ramp.v", to = "a.Matrix_in[2,1]", delay_steps = 0 },
+    { from = "west.x", to = "a.Matrix_in[2,1]", delay_steps = 0, factor = 2 },
     { from = "slow.Float64_out", to = "a.Matrix_in[1,2]", delay_steps = 2 },
     { from = "a.Float32_out", to = "slow.Float64_in", average = true, delay_steps = 4 },
     { from = "a.Int32_out", to = "slow.Int64_in", sample_steps = 3 },
@@ -44,7 +44,7 @@ slow = { model = "eastwork/echo", step = 0.05 }
 @pytest.fixture(scope="module")
 def run(morning, tmp_path_factory):
     folder = tmp_path_factory.mktemp("inputs")
-    (folder / "ramp.csv").write_text("time,n,v\n" + "".join(f"{k / 4},{k - 9},{k / 3}\n" for k in range(121)))
+    (folder / "ramp.csv").write_text("time,n,v\n" + "".join(f"{k / 4},{k - 9},{k % 7 / 4}\n" for k in range(121)))
     (folder / "wired.toml").write_text(SCENARIO)
     [run] = morning.night.client.wait(morning.night.client.submit(folder / "wired.toml"))
     return run

@@ -136,3 +136,14 @@ def test_an_archive_that_is_empty_or_down_never_counts_as_read(old):
     old.stores[0].fault = "down"
     with pytest.raises(OSError, match="it is down"):
         Recovered(old, backups(old))
+
+
+@pytest.mark.parametrize("from_archive", [False, True])
+def test_a_batch_keeps_its_name(old, from_archive):
+    old.stores[0].fault = None if from_archive else "down"
+    accepted = old.demand(structs.replace(old.submission(SCENARIOS), name="nightly"))
+    old.finish([run.id for run in accepted.runs])
+    await_archiving(old) if from_archive else old.run(1)
+    stores, old.stores[0].fault = [] if from_archive else backups(old), None
+    for cluster in old, Recovered(old, stores):
+        assert [batch.name for batch in cluster.demand(rq.GetBatches()).batches] == ["nightly"]

@@ -50,6 +50,7 @@ export function signalsTab(signal, id, outline, settings) {
   let wanted = settings.has("s")
     ? [...new Set(settings.getAll("s"))].filter(Boolean)
     : firstChoice([...known.values()]);
+  let isDefault = !settings.has("s"); // nobody has chosen signals yet
   const chosen = () => wanted.filter((name) => known.has(name)).slice(0, MOST_SIGNALS);
   const view = {
     first: 0,
@@ -85,7 +86,7 @@ export function signalsTab(signal, id, outline, settings) {
     if (signal.aborted) return;
     const seconds = (step) => (zoomed ? +(step * view.step_s).toPrecision(12) : null);
     remember({
-      s: wanted.length ? wanted : "",
+      s: isDefault ? null : wanted.length ? wanted : "",
       from: seconds(view.first),
       to: seconds(view.last),
       base: baseline.choice(),
@@ -211,6 +212,7 @@ export function signalsTab(signal, id, outline, settings) {
   // The page
 
   function toggle(name) {
+    isDefault = false;
     const full = !wanted.includes(name) && chosen().length >= MOST_SIGNALS;
     show(message, full && h("p.notice.stalled", `A plot holds up to ${MOST_SIGNALS} signals.`));
     if (!full && known.has(name))
@@ -225,6 +227,7 @@ export function signalsTab(signal, id, outline, settings) {
     if (!known.has(name)) show(message, h("p.notice.stalled", `${name} is text, which cannot be plotted; download the run.`));
     else {
       wanted = [name, ...wanted.filter((each) => each !== name)];
+      isDefault = false;
       show(message);
       choices.draw();
       arrange();
@@ -374,11 +377,23 @@ export function signalsTab(signal, id, outline, settings) {
   /** Rows have come, or some that were fetched are now withheld. */
   const isBehind = () => !(fetched.saved >= Math.min(view.saved, view.last)) || fetched.saved > view.saved;
 
-  function update({ status }) {
+  /** Replaces the default signals by those of the check that broke its limit first, once that is known. */
+  function showBreach(report, outside = {}) {
+    const broken = report?.checks.filter((check) => outside[check.name]) ?? [];
+    if (!isDefault || !broken.length) return;
+    wanted = outside[broken.sort((a, b) => a.first_step - b.first_step)[0].name];
+    isDefault = false;
+    choices.draw();
+    arrange();
+    settle();
+  }
+
+  function update({ status, report, outside }) {
     view.saved = Math.min(status.saved_step ?? view.saved, status.confirmed_step ?? Infinity);
     isFinished = status.state === "finished";
     baseline.begin();
     if (!zoomed) [view.first, view.last] = [0, everything()];
+    showBreach(report, outside);
     if (isBehind() && !fetching) settle();
   }
 
