@@ -44,7 +44,9 @@ slow = { model = "eastwork/echo", step = 0.05 }
 @pytest.fixture(scope="module")
 def run(morning, tmp_path_factory):
     folder = tmp_path_factory.mktemp("inputs")
-    (folder / "ramp.csv").write_text("time,n,v\n" + "".join(f"{k / 4},{k - 9},{k % 7 / 4}\n" for k in range(121)))
+    (folder / "ramp.csv").write_text(
+        "time,n,v\n" + "".join(f"{k / 4},{k - 9},{k % 7 / 4}\n" for k in range(121))
+    )
     (folder / "wired.toml").write_text(SCENARIO)
     [run] = morning.night.client.wait(morning.night.client.submit(folder / "wired.toml"))
     return run
