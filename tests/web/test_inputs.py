@@ -89,5 +89,5 @@ def test_a_build_that_is_no_longer_offered_is_named(morning, run, monkeypatch):
     offered.models = [each for each in offered.models if each.model != "eastwork/echo"]
     monkeypatch.setattr(client, "models", lambda: offered)
     monkeypatch.setattr(client, "_interfaces", {})
-    with pytest.raises(Refused, match="eastwork no longer offers the build .* of echo"):
+    with pytest.raises(Refused, match=r"eastwork no longer offers the build .* of echo"):
         client.result(run, inputs=True)
