@@ -108,6 +108,21 @@ def test_a_key_beyond_ascii_is_the_same_for_curl_and_the_client(lab):
     batch = json.loads(subprocess.check_output([*words, address]))["batch"]
     assert lab.convoy("submit", scenario, "--key", "größe", "--id").stdout.strip() == batch
 
+    words[words.index("Idempotency-Key: größe")] = "Idempotency-Key: faster"
+    varied = json.loads(subprocess.check_output([*words, "-Fset=stop=2", address]))["batch"]
+    again = "submit", scenario, "--key", "faster", "--id"
+    assert lab.convoy(*again, "--set", "stop=2").stdout.strip() == varied != batch
+    other = lab.convoy(*again, "--set", "stop=3")
+    assert other.returncode == 2 and "key" in other.stderr
+    assert (
+        json.loads(lab.convoy("check", scenario, "--set", "stop=2", "--set", "step=0.5", "--json").stdout)[
+            "runs"
+        ][0]["steps"]
+        == 4
+    )
+    lab.convoy("reference", scenario, "--set", "stop=2", "--set", "step=0.5", "-o", "short.csv")
+    assert (lab.folder / "short.csv").read_text().count("\n") == 1 + 5
+
 
 @pytest.mark.parametrize(("state", "ended"), [("queued", False), ("cancelled", True)])
 def test_a_summary_has_ended_only_if_the_runs_that_it_counts_have(state, ended):

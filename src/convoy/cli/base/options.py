@@ -17,6 +17,10 @@ Json = Annotated[bool, typer.Option("--json", help="Print one JSON document and 
 Files = Annotated[list[Path], typer.Argument(metavar="FILE...", help="Scenario files, or folders of them.")]
 Target = Annotated[str, typer.Argument(metavar="RUN|BATCH", help="An id, a name, or `last`.")]
 Id = Annotated[str, typer.Argument(metavar="RUN|BATCH", help="The id of a run or a batch.")]
+Overlays = Annotated[
+    list[str] | None,
+    typer.Option("--set", metavar="KEY=VALUE", help="Set a TOML key in every scenario. Repeatable."),
+]
 NoScouts = Annotated[bool, typer.Option("--no-scouts", help="Step in lockstep: no model ever sees a guess.")]
 Wait = Annotated[bool, typer.Option("--wait", help="Show progress until every run has ended.")]
 Timeout = Annotated[

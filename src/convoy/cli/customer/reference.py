@@ -24,6 +24,7 @@ def reference(
         Path | None,
         typer.Option(metavar="DIR", help="Holds SUPPLIER/MODEL.fmu [default: models, beside or above FILE]."),
     ] = None,
+    overlays: options.Overlays = None,
     signals: options.Signals = None,
     start_s: options.Start = None,
     stop_s: options.Stop = None,
@@ -66,7 +67,7 @@ def reference(
     from convoy.reference.results import reference_results
 
     selection = Selection(tuple(signals or ()), start_s, stop_s, every)
-    scenarios = load_scenarios(files)
+    scenarios = load_scenarios(files, set=overlays or ())
     one_table = is_one_table(output, len(scenarios), format)
     paths = [] if one_table else destinations(output, [Owner(each.name) for each in scenarios], format)
 

@@ -12,7 +12,7 @@ from convoy.cli.base.deadline import deadline, seconds
 from convoy.cli.base.output import complain, print_json, say, show_notes
 from convoy.cli.base.progress import follow
 from convoy.cli.base.status_view import headline, show_run, show_runs
-from convoy.client.api import Client
+from convoy.client.api import Client, load_scenarios
 from convoy.client.api.following import Target
 from convoy.client.base.wording import count
 from convoy.client.reports.report import Report
@@ -27,6 +27,7 @@ NotMine = Annotated[bool, typer.Option("--not-mine", help="Even if a colleague s
 
 def submit(
     files: options.Files,
+    overlays: options.Overlays = None,
     wait: options.Wait = False,
     timeout: options.Timeout = None,
     no_scouts: options.NoScouts = False,
@@ -54,8 +55,9 @@ def submit(
         raise Refused("give either --id or --json")
     timeout_s = seconds(timeout)
     with Client(profile) as client:
+        scenarios = load_scenarios(files, set=overlays or ())
         accepted = client.submit(
-            files, priority=priority, scouts=not no_scouts, key=key, cold=cold, name=name
+            scenarios, priority=priority, scouts=not no_scouts, key=key, cold=cold, name=name
         )
         if only_id:
             say(accepted.batch)

@@ -7,7 +7,7 @@ import typer
 
 from convoy.cli.base import options
 from convoy.cli.base.output import print_json, say, show_notes
-from convoy.client.api import Client
+from convoy.client.api import Client, load_scenarios
 from convoy.client.base.files import atomic
 from convoy.client.base.wording import count, size
 from convoy.errors import Refused
@@ -21,13 +21,14 @@ _SHOWN_INPUTS = 30
 
 def check(
     files: options.Files,
+    overlays: options.Overlays = None,
     no_scouts: options.NoScouts = False,
     as_json: options.Json = False,
     profile: options.Profile = None,
 ) -> None:
     """Check all that submit would, against the models on offer. Nothing is stored or run."""
     with Client(profile) as client:
-        checked = client.check(files, scouts=not no_scouts)
+        checked = client.check(load_scenarios(files, set=overlays or ()), scouts=not no_scouts)
         plans = [job.plan for job in checked.jobs]
         loose = unconnected_inputs(plans, client.models().models)
     lags = loop_lags(plans)

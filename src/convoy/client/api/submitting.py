@@ -28,15 +28,22 @@ Source = str | PathLike[str] | Scenario
 """A scenario file, a folder of them, or a scenario built in Python."""
 
 
-def load_scenarios(sources: Source | Iterable[Source]) -> list[Scenario]:
-    """Every scenario of the sources, in order. A sweep gives many."""
+def load_scenarios(sources: Source | Iterable[Source], *, set: Iterable[str] = ()) -> list[Scenario]:
+    """Every scenario of the sources, in order. A sweep gives many.
+
+    Each text in `set` is a `KEY=VALUE` that changes every file, as `--set` does.
+    """
     from convoy.scenario.read.file import load_all
 
     listed = [sources] if isinstance(sources, str | PathLike | Scenario) else sources
+    overlays = [set] if isinstance(set, str) else list(set)
     scenarios: list[Scenario] = []
     for built, some in itertools.groupby(listed, lambda source: isinstance(source, Scenario)):
         alike: list[Any] = list(some)
-        scenarios += alike if built else load_all(file for path in alike for file in files_of(Path(path)))
+        if built and overlays:
+            raise Refused("set changes only files; change a Scenario with msgspec.structs.replace")
+        files = (file for path in alike for file in files_of(Path(path)))
+        scenarios += alike if built else load_all(files, overlays)
     return scenarios
 
 
