@@ -179,14 +179,15 @@ def test_an_open_run_finishes_with_the_bits_of_that_releases_reference(night, st
     assert night.client.result(name).manifest().digest == manifest(stored, name)["digest"]
 
 
-def test_units_go_on_from_a_stored_snapshot_only_if_it_is_signed(night, stored, release):
-    """Releases before 0.5.0 signed none."""
+def test_units_give_new_rows_from_a_stored_snapshot_only_if_it_is_a_pure_image(night, stored, release):
+    """Unit `first` has only its own saved states, which serve second copies alone."""
     assert any(stored.glob("fleet/**/snapshots/*/*"))
     from_steps = {
         each.unit: each.from_step * each.is_restore
         for each in reversed(night.client.run("unfinished").recoveries)
     }
-    assert from_steps.pop("first") == {(0, 5, 0): 3742, (0, 6, 0): 3906}.get(release, 0)
+    assert from_steps.pop("first") == 0
+    assert "unfaithful" not in str(night.client.run("unfinished").notes)
     images = snapshot_steps(stored, "birch") if release >= (0, 6, 0) else set()  # for a like host alone
     assert from_steps.keys() == {"second", "third"} and {*from_steps.values()} <= {0, *images}
 

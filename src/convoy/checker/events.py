@@ -103,6 +103,11 @@ class Run(Struct, omit_defaults=True):
     cancelled_by: str | None = None
 
     @property
+    def has_begun(self) -> bool:
+        """Whether its units have given row 0, which may not be saved yet."""
+        return any(step is not None and step >= 0 for step in (self.saved_step, self.computed_step))
+
+    @property
     def is_computed(self) -> bool:
         """Whether it has taken its last step, so that only second copies are still at work."""
         return max(self.saved_step or 0, self.computed_step or 0) >= self.steps

@@ -30,7 +30,7 @@ def _tenancies(record: Record) -> Iterator[tuple[str, float, float]]:
     faults, submits = record.all(Fault), record.submits()
     cancelled_s = {call.target: call.asked_s for call in sorted(record.all(Cancel), key=lambda c: -c.asked_s)}
     for id, seen in record.sightings().items():
-        started = [(c, r) for c, r in seen if r.is_under_way and r.saved_step not in (-1, r.steps)]
+        started = [(c, r) for c, r in seen if r.is_under_way and r.has_begun and not r.is_computed]
         if not started:
             continue
         first, run = started[0]
@@ -62,7 +62,7 @@ def queue_keeps_its_order(record: Record, tally: Counter[str]) -> Iterator[str]:
     for id, seen in record.sightings().items():
         submit = submits[name := seen[0][1].name]
         queued_s = max((call.asked_s for call, run in seen if run.state == "queued"), default=submit.asked_s)
-        started_s = [c.answered_s for c, run in seen if run.saved_step is not None and run.saved_step >= 0]
+        started_s = [c.answered_s for c, run in seen if run.has_begun]
         wait = _Wait(id, submit, seen[0][0].answered_s, queued_s, min(started_s, default=math.inf))
         waits[submit.scenarios[name]].append(wait)
     for ahead, behind in (pair for same in waits.values() for pair in itertools.permutations(same, 2)):

@@ -32,6 +32,7 @@ from convoy.host.load.copy_cost import Gauge
 from convoy.host.load.host_load import ANSWER_CPU_S, Meter
 from convoy.host.load.shared_replay_cost import SharedReplays
 from convoy.host.models.library import Library
+from convoy.host.models.offering import REACHES_OUT
 from convoy.host.owner.config import HostConfig
 from convoy.host.snapshots.late_restore import LateRestore
 from convoy.host.snapshots.schedule import Snapshotting
@@ -168,8 +169,8 @@ class HostedCopy:
 
     def follow_policy(self) -> None:
         config, units = self._agent.config, self.place.spec.units
-        reaches_out = any(config.policy_of(unit.model).access().reaches_out for unit in units)
-        self._may_scout = not reaches_out and all(config.may_scout(unit.model) for unit in units)
+        self._reaches_out = any(config.policy_of(unit.model).access().reaches_out for unit in units)
+        self._may_scout = not self._reaches_out and all(config.may_scout(unit.model) for unit in units)
 
     def is_idle(self, now_s: float) -> bool:
         """Whether it has long had nothing to do, as when its run is stalled."""
@@ -278,7 +279,7 @@ class HostedCopy:
 
     def _why_no_scout(self, guess: Guess) -> str | None:
         if not self._may_scout:
-            return "not switched on"
+            return REACHES_OUT if self._reaches_out else "not switched on"
         if not self._agent.unlike_scouts.isdisjoint(self._builds):
             return SCOUT_DIFFERS
         count = guess.count - guess.exact_count

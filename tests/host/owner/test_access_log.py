@@ -13,7 +13,7 @@ from types import SimpleNamespace
 
 import pytest
 from support.lab import GAIN, Y
-from support.waiting import find
+from support.waiting import find, until
 
 from convoy.host.owner import access_log
 
@@ -189,22 +189,20 @@ def test_noting_cpu_does_not_make_the_folder_grow(config):
 
 def test_a_killed_host_bills_what_it_had_used_even_inside_one_long_step(lab):
     lab.fmu("m", [Y, GAIN], step="while (*(volatile double *)&R[3] > 1 && t > 0.25) {}")
-    lab.up()
+    lab.up(more="defaults.seats = 1")  # so that it has no second copy
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}))
 
     def entries(event):
         done = lab.convoy("host", "audit", run, "--json", "--config", next(find(lab.dir, "host.toml")))
-        return [
-            each for each in json.loads(done.stdout or '{"entries": []}')["entries"] if each["event"] == event
-        ]
+        found = [] if done.returncode else json.loads(done.stdout)["entries"]
+        return [each for each in found if each["event"] == event]
 
     lab.wait(run, lambda _: any(each["cpu_s"] > 0.5 for each in entries("running")))
     lab.fleet("kill", "s-1")
     (noted,) = entries("running")
-    lab.convoy("cancel", run)
     lab.fleet("start", "s-1")
-    assert lab.run({"a": "m"})
-    assert entries("ended") == [noted | {"event": "ended", "host_killed": True}] and not entries("running")
+    assert until(lambda: entries("ended")) == [noted | {"event": "ended", "host_killed": True}]
+    assert noted["copy"] not in [each["copy"] for each in entries("running")]
 
 
 def test_a_smaller_fleet_keeps_its_former_hosts_log(lab):  # bug 2364
