@@ -38,8 +38,11 @@ def endless_run(lab, more=""):
 
 
 def goes_on(lab, run):
-    step = lab.status(run)["saved_step"] or 0
-    status = lab.wait(run, lambda now: now["state"] == "running" and (now["saved_step"] or 0) > step)
+    """A model that reaches out has one copy, and saves nothing before its last step."""
+    reaches_out = re.search("shared_paths|forward|network", (lab.folder / "fleet.toml").read_text())
+    counter = "computed_step" if reaches_out else "saved_step"
+    step = lab.status(run)[counter] or 0
+    status = lab.wait(run, lambda now: now["state"] == "running" and (now[counter] or 0) > step)
     assert status["state"] == "running"
 
 
