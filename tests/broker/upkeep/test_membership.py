@@ -227,6 +227,22 @@ def test_runs_that_had_moved_to_an_emptied_broker_stall_until_they_are_given_up(
     assert later and not later & directory(cluster, "b1").cut_short, "that excuses no later loss"
 
 
+def test_a_lost_run_that_had_left_the_directorys_members_halts_nobody():  # bug 4260
+    cluster = Cluster(brokers=1, replicas=1)
+    cluster.submit([ring(100_000)] * 6)
+    add(cluster, "b2")
+    cluster.until(lambda: cluster["b2"].runs(), 120)  # to share the load
+    cluster.run(20)
+    lost = cluster["b2"].runs()
+    assert cluster["b1"].logs.members(DIRECTORY) == ("b1",) and not lost & cluster["b1"].runs()
+    cluster["b2"].kill(empty_disk=True)
+    cluster["b2"].boot()
+    cluster.run(20)
+    assert not cluster["b1"].logs.losses and all(cannot_read(cluster, run) for run in lost)
+    cluster.demand(admin.GiveUp(["b2"], True), "b1", OPERATOR)
+    cluster.until(lambda: states(cluster, lost) == {"failed"})
+
+
 # Lost disks after a founder was replaced
 
 

@@ -69,7 +69,8 @@ class BrokerRemoval:
             for name in sorted(missing or ()):
                 evidence = f"the brokers have lost run {name}, or have old copies only"
                 log.error("%s; see `convoy broker give-up`", evidence)
-                cluster.logs.note_loss(evidence, directory.slot(name)[1].members)
+                # The directory knows only where a log began. It may have been on any brokers since.
+                cluster.logs.note_loss(evidence, list(brokers))
 
     async def _forget_leaving(self) -> str:
         """Returns what stands in the way, in words for an operator."""
