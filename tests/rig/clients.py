@@ -3,6 +3,7 @@
 import itertools
 import json
 import random
+import re
 import threading
 import time
 
@@ -20,6 +21,7 @@ from rig.odd import SWAPPED
 
 now = time.monotonic
 SAME = "again-"  # begins the names that are used again
+SECOND_COPY = re.compile("only one instance|second computation|computed a second time")  # in a run's notes
 
 
 class Record:
@@ -36,6 +38,7 @@ class Record:
 
 
 def brief(run):
+    second = next(filter(SECOND_COPY.search, run.notes), None)
     return [
         run.id,
         run.name,
@@ -59,7 +62,8 @@ def brief(run):
             )
             if (value := getattr(run, key)) is not None
         }
-        | ({"notes": run.notes} if run.state == "stalled" or run.master is None else {}),
+        | ({"notes": run.notes} if run.state == "stalled" or run.master is None else {})
+        | ({"second copy": second} if second else {}),
     ]
 
 
@@ -153,11 +157,6 @@ class Clients:
                     "moved": excuses.moved_units(run),
                     "moves from snapshots": sum(r.is_restore for r in run.moves),
                     "reused": any(loop.reused_steps for loop in run.loops),
-                    "finished after": [
-                        [r.unit, r.needs_audit]
-                        for r in sorted(run.moves + run.recoveries, key=lambda r: r.number)
-                        if run.state == "finished" and not run.stopped_by
-                    ],
                     "scouts": [[loop.scout_bytes > 0, loop.scouts_off] for loop in run.loops],
                 }
                 if run.saved_step is not None and self._details.get(run.id) != seen:

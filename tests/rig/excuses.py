@@ -38,17 +38,8 @@ def most_starts(starts, copies, pauses, faults, moves=0):
 
 
 def moved_units(status):
-    """A unit for each listed move that took a further start.
-
-    An audit or a stand-in is the second computation, and an image has been started already.
-    """
-    moved, latest = [], {}
-    for each in sorted(status.moves + status.recoveries, key=lambda each: each.number):
-        is_audit = each.unit in latest and latest[each.unit].needs_audit and not each.is_restore
-        if each in status.moves and not (each.stood_in or is_audit or each.from_image):
-            moved.append(each.unit)
-        latest[each.unit] = each
-    return moved
+    """A unit for each listed move that took a further start. A stand-in or an image had started already."""
+    return [each.unit for each in status.moves if not (each.stood_in or each.from_image)]
 
 
 def is_spent(pause, sightings, shown):

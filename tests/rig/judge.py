@@ -22,6 +22,12 @@ from rig.more_rules import ENDED, RULES, SETTLE_S, batch_of
 WAITS = re.compile("It waits (until|for) earlier runs|has paused its batch")  # a run that has no log yet
 
 
+def replayed_step(sighting):
+    """How far the second copy has come for which the run says that it waits."""
+    found = re.search(r"is at step ([\d,]+)", sighting[8].get("second copy", ""))
+    return int(found[1].replace(",", "")) if found else -1
+
+
 class Floor:
     """The highest value among those that had arrived by a given time."""
 
@@ -74,6 +80,23 @@ class Judge:
 
     def scenario(self, run):
         return self.facts["scenarios"][self.names[run].split("~")[-1]]
+
+    def may_lack_second_copy(self, run):
+        """Whether one of its models may have only one instance, so that its rows are saved late."""
+        suppliers = {model.split("/")[0] for model in self.scenario(run)["units"].values()}
+        return not suppliers.isdisjoint(self.facts.get("one instance", ()))
+
+    def has_gone_on(self, run, before, after):
+        """Between two of its sightings. With all rows saved, a second copy may still have steps to repeat."""
+
+        def has_risen(key):
+            return after[8].get(key, -1) > before[8].get(key, -1)
+
+        return (
+            after[3] != before[3]
+            or (after[3] == self.scenario(run)["last"] and has_risen("repeated_step"))
+            or (self.may_lack_second_copy(run) and has_risen("computed_step"))
+        )
 
     def tried(self, op, run, before):
         """Whether a request that may have had an effect on this run or batch had begun."""
@@ -207,19 +230,8 @@ class Judge:
                     continue
                 # The first answer may show what was saved before the loss, so only a rise beyond it counts.
                 after = [s for s in seen if s[0] > fault["held"] and s[3] is not None]
-                last = self.scenario(run)["last"]
                 again = next(
-                    (
-                        s[1]
-                        for s in after
-                        if s[2] in ENDED
-                        or s[3] > after[0][3]
-                        or (
-                            s[3] == last
-                            and s[8].get("repeated_step", 0) > after[0][8].get("repeated_step", 0)
-                        )
-                    ),
-                    math.inf,
+                    (s[1] for s in after if s[2] in ENDED or self.has_gone_on(run, after[0], s)), math.inf
                 )
                 self.times["(site lost until saving again)"].append(again - fault["held"])
                 if again - fault["held"] > SETTLE_S:
@@ -539,8 +551,8 @@ class Judge:
                         self.broke("a paused batch starts no run", min(starts), run)
 
     def others_go_on(self):
-        """10 s after the last change, with nothing that it needs in trouble, a running run saves within 5
-        s, or at its end repeats steps."""
+        """10 s after the last change, with nothing that it needs in trouble, a running run goes on within
+        5 s."""
         for run, seen in (self.seen | self.theirs).items():
             right, since = self.scenario(run), None
             needs = ("broker-", *(model.split("/")[0] for model in right["units"].values()))
@@ -552,18 +564,14 @@ class Judge:
             for s in seen:
                 if s[2] not in ("running", "stalled") or any(a < s[1] and s[0] < b for a, b in spans):
                     since = None
-                elif (
-                    since is None
-                    or s[3] != since[3]
-                    or (s[3] == right["last"] and s[8].get("repeated_step") != since[8].get("repeated_step"))
-                ):
+                elif since is None or self.has_gone_on(run, since, s):
                     since = s
                 elif s[0] - since[1] > 5:
                     text = f"{run} ({self.names[run]}) is {s[2]} at {s[3]}, waiting for {s[4]}: {s[8]}"
                     if "slow" in right["units"]:
                         self.admitted["a run stands while its slow model starts"] += 1
-                    elif "audit" in s[8].get("held_up", ""):
-                        self.admitted["a run stands while its audit replays from step 0"] += 1
+                    elif replayed_step(s) > replayed_step(since):
+                        self.admitted["a run stands while its second copy replays"] += 1
                     elif "to replay on" in s[8].get("held_up", ""):
                         self.admitted["a run stands while a unit replays from step 0"] += 1
                     else:

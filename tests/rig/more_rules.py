@@ -1,4 +1,4 @@
-"""The judge's rules for archives, pauses, a second company's runs, samples, audits and keys."""
+"""The judge's rules for archives, pauses, a second company's runs, second computations and keys."""
 
 import hashlib
 import math
@@ -91,29 +91,12 @@ def competitor(judge):
                 judge.broke("rows are exact", event["t0"], event["run"])
 
 
-def samples(judge):
-    """Counts the costly pure groups whose second copy was cheap, lest a plan hold only by having none."""
-    spent = defaultdict(list)
-    for copy in _copies(judge):
-        if "pure" in copy["models"] and any(s[2] == "finished" for s in judge.seen.get(copy["run"], ())):
-            spent[copy["run"]].append(copy["cpu_s"])
-    judge.counts["pure groups"] = len(spent)
-    judge.counts["pure groups computed once"] = sum(sum(each) < 1.4 * max(each) for each in spent.values())
-
-
-def audits(judge):
-    """A stop may come before a replay has caught up. Any other run finishes only after its audits."""
-    rebuilds = {}
-    for event in judge.ops["status"]:
-        details = event.get("details", {})
-        rebuilds |= {run: found for run, each in details.items() if (found := each.get("finished after"))}
-    for run, listed in rebuilds.items():
-        if owing := [unit for unit, owes in dict(listed).items() if owes]:
-            judge.broke("restores are audited", judge.seen[run][-1][0], f"{run}: {owing}")
-        else:
-            judge.counts["finished after an audit"] += any(owes for _, owes in listed)
-    if judge.plan.get("audits") and not judge.counts["finished after an audit"]:
-        judge.broke("the record shows something", judge.zero, "no run finished after an audit")
+def repeats(judge):
+    """A run finishes only once a copy that shares no snapshot with the first has taken all its steps."""
+    for run, seen in judge.seen.items():
+        finished = [s for s in seen if s[2] == "finished" and s[3] is not None]
+        if early := [s for s in finished if s[8].get("repeated_step", -1) < s[3]]:
+            judge.broke("every step is computed twice", early[0][0], f"{run} at {early[0][3]}: {early[0][8]}")
 
 
 def keys(judge):
@@ -126,4 +109,4 @@ def _copies(judge):
     return [copy for event in judge.ops["audit"] for copy in event["copies"]]
 
 
-RULES = archives, pauses, competitor, samples, audits, keys
+RULES = archives, pauses, competitor, repeats, keys

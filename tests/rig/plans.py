@@ -36,7 +36,6 @@ class Plan:
     archives: bool = False  # two folders
     pauses: bool = False  # of batches under way
     restores_images: bool = False  # or its record fails
-    audits: bool = False  # likewise
     competitor: bool = False  # a second company, which runs the same scenarios
 
 
@@ -80,7 +79,7 @@ PLANS = {
             hosts=2,
         ),
         Plan(
-            "audits",
+            "own-states",
             {"open": (14, 16000)},
             ("costly", "costly", "hosts", "stores+odd", "brokers"),
             extras=MEANING | {"costly": 0.4, "flawed": 0.7, "stamps": 0},
@@ -247,11 +246,10 @@ PLANS = {
             loops=False,
         ),
         Plan(
-            "images-audits",  # few runs and few faults, so that restored runs finish
+            "images-few",  # few runs and few faults, so that restored runs finish
             {"open": (6, 8000)},
             ("costly+costly supplier",),
             restores_images=True,
-            audits=True,
             gap_s=12,
             tuned=False,
             settings=IMAGES,
@@ -471,7 +469,7 @@ PLANS = {
             competitor=True,
         ),
         Plan(
-            "open-loops",  # their models' own states are restored, and then audited
+            "open-loops",  # their models' own states are restored
             {"pair": (10, 5000)},
             ("costly", "hosts+outages"),
             hosts=3,

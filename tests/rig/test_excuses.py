@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from convoy.checker.events import Rebuild
-from rig import excuses
+from rig import excuses, more_rules
 from rig.judge import Judge
 
 
@@ -28,20 +28,19 @@ def test_a_listed_move_excuses_one_start_even_if_a_fault_caused_it(faults):  # b
     assert excuses.most_starts([1, 4, 6], copies((1, 2), (4, 5), (6, 7)), [], faults, moves=1) == 3
 
 
-def test_audits_stand_ins_and_images_excuse_no_start():  # bug 3420
+def test_stand_ins_and_images_excuse_no_start():  # bug 3420
     moves = [
-        Rebuild("audited", 0, 30, number=2),
-        Rebuild("stood in", 10, 30, number=3, stood_in=True),
-        Rebuild("image", 10, 30, number=4, from_image=True),
-        Rebuild("moved", 0, 30, number=5),
+        Rebuild("stood in", 10, 30, stood_in=True),
+        Rebuild("image", 10, 30, from_image=True),
+        Rebuild("moved", 0, 30),
     ]
-    shown = SimpleNamespace(moves=moves, recoveries=[Rebuild("audited", 10, 20, number=1)])
-    assert excuses.moved_units(shown) == ["moved"]
+    assert excuses.moved_units(SimpleNamespace(moves=moves)) == ["moved"]
 
 
-def judge_of(tmp_path, events):
+def judge_of(tmp_path, events, model="ash/m"):
     plan = {"lanes": [], "settings": {}, "tuned": True}
-    facts = {"op": "facts", "t0": 0, "plan": plan, "scenarios": {"s": {"units": {"u": "ash/m"}}}}
+    facts = {"op": "facts", "t0": 0, "plan": plan, "scenarios": {"s": {"units": {"u": model}, "last": 99}}}
+    facts["one instance"] = ["osprey"]
     (tmp_path / "record.jsonl").write_text("".join(json.dumps(each) + "\n" for each in [facts, *events]))
     return Judge(tmp_path)
 
@@ -61,6 +60,36 @@ def test_a_pause_explains_one_rebuild_until_its_run_goes_on(tmp_path, rebuilds, 
     judge = judge_of(tmp_path, [*pause, *map(status, (20, 30, 40), rebuilds)])
     judge.rebuilds()
     assert [each["rule"] for each in judge.violations] == ["only lost units are rebuilt"] * violations
+
+
+def sighting(t, state, saved, **more):
+    return {"op": "list", "t0": t, "t1": t, "runs": [["b-1", "s", state, saved, [], "broker-1", None, more]]}
+
+
+@pytest.mark.parametrize(
+    ("model", "saved", "computed", "violations"),
+    [
+        ("ash/m", (1, 2, 3), (9, 9, 9), 0),
+        ("ash/m", (-1, -1, -1), (1, 2, 3), 1),
+        ("osprey/m", (-1, -1, -1), (1, 2, 3), 0),
+        ("osprey/m", (-1, -1, -1), (3, 3, 3), 1),
+        ("osprey/m", (-1, -1, -1), (3, 2, 3), 1),
+        ("osprey/m", (1, 2, 3), (99, 99, 99), 0),
+        ("osprey/m", (3, 3, 3), (99, 99, 99), 1),
+    ],
+)
+def test_only_a_run_with_one_instance_goes_on_by_computing(tmp_path, model, saved, computed, violations):
+    steps = zip((0, 4, 8), saved, computed, strict=True)
+    judge = judge_of(tmp_path, [sighting(t, "running", s, computed_step=c) for t, s, c in steps], model)
+    judge.others_go_on()
+    assert [each["rule"] for each in judge.violations] == ["others go on"] * violations
+
+
+@pytest.mark.parametrize("repeated", [98, 99])
+def test_a_run_finishes_only_once_all_its_steps_are_repeated(tmp_path, repeated):
+    judge = judge_of(tmp_path, [sighting(0, "finished", 99, repeated_step=repeated)])
+    more_rules.repeats(judge)
+    assert len(judge.violations) == (repeated < 99)
 
 
 @pytest.mark.parametrize("finished", [0, 1])

@@ -152,6 +152,7 @@ def build(folder, plan, seed):
             name: entry | {"defaults.shared_paths": [str(folder / "site")]}
             for name, entry in odd.SUPPLIERS.items()
         }
+        facts["one instance"] = list(odd.SUPPLIERS)  # their models share a path, with few seats or none
         if plan.extras.keys() & {"hoarder", "coupling", "pure"}:
             odd.build_contained_models(folder, "ballast" in plan.extras)
             suppliers["heron"] = {"round_trip_ms": 20, "models": "models/heron"}
