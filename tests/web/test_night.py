@@ -48,6 +48,11 @@ def test_pages_are_small_and_an_ended_run_is_asked_for_once(monkeypatch):
     assert {id for page in broker.pages for id in page} == {f"b-{n}" for n in range(0, 400, 4)}
 
 
+def test_a_row_says_how_far_its_run_has_computed_beyond_what_is_saved():  # bug 4261
+    broker = Broker([run(0, "running", computed_step=9), run(1, "running")])
+    assert [row.computed_step for row in Nights().night(broker, "b").runs] == [9, None]
+
+
 def test_only_a_run_that_waits_for_cpu_costs_a_look_at_its_batch():
     runs = [run(0, "running"), run(1, "running", uncrowded_steps_per_s=9.0), run(2, "running")]
     broker, nights = Broker(runs), Nights()

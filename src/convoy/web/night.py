@@ -39,6 +39,7 @@ class Row(Struct, omit_defaults=True):
     state: State
     saved_step: int | None
     steps: int
+    computed_step: int | None = None  # if that is further than `saved_step`
     steps_per_s: float | None = None
     took_s: float | None = None
     remaining_s: float | None = None
@@ -220,6 +221,7 @@ def _row(run: RunStatus, gain: float | None, left_s: float | None, now: float) -
         run.state,
         run.saved_step,
         run.steps,
+        computed_step=run.reached_step if run.reached_step != run.saved_step else None,
         steps_per_s=run.steps_per_s if run.state == "running" else None,
         took_s=took_s and round(took_s, 2),
         remaining_s=left_s and round(left_s, 1),

@@ -64,7 +64,7 @@ function figures(night, sheet) {
     left_out ? (isEnded({ state: name }) && (overview.states[name] ?? 0)) / sizeOf(night) : doneBy(name) / steps,
     name,
   ]);
-  const saved = total(runs, (run) => progress(run) * run.steps);
+  const saved = total(runs, (run) => Math.max(run.saved_step ?? 0, 0));
   const { finished = 0, failed = 0, stalled = 0, cancelled = 0 } = overview.states;
   const others = Object.entries({ failed, stalled, cancelled }).filter(([, number]) => number);
   const pace = total(runs, (run) => run.steps_per_s);

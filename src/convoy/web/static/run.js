@@ -142,7 +142,7 @@ function figures(run) {
       ? status.waiting_for.includes("the archive")
         ? "not known without the archive"
         : "not known without a majority of brokers"
-      : `step ${whole(Math.max(saved_step, 0))} of ${whole(status.steps)}`;
+      : `step ${whole(Math.max(saved_step, 0))} of ${whole(status.steps)} saved`;
   const pace = isEnded(status)
     ? started_at && saved_step > 0 && saved_step / (ended_at - started_at - paused_s)
     : status.state === "running" && status.steps_per_s;
@@ -151,7 +151,7 @@ function figures(run) {
   const cause = steps && CAUSES[forecast?.cause];
   return [
     figure(
-      "Saved",
+      "Done",
       h(
         ".line",
         h("b", saved_step === null ? "?" : percent(progress(status))),

@@ -11,7 +11,9 @@ export const count = (number, noun, plural = `${noun}s`) =>
 export const percent = (share) => `${Math.floor(100 * share + 1e-9)}%`;
 export const sentence = (text) => text[0].toUpperCase() + text.slice(1);
 export const isEnded = (run) => ["finished", "failed", "cancelled"].includes(run.state);
-export const progress = (run) => Math.max(run.saved_step ?? 0, 0) / run.steps;
+/** Where a model allows only one instance, a run computes far ahead of what it has saved. */
+const reachedStep = (run) => Math.max(run.saved_step ?? 0, isEnded(run) ? 0 : (run.computed_step ?? 0), 0);
+export const progress = (run) => reachedStep(run) / run.steps;
 
 export const isBroken = (run) => run.verdict === "broke a limit";
 export const isUnjudged = (run) => run.verdict === "not judged";
