@@ -38,7 +38,7 @@ def test_curl_submits_once_and_reads_the_same_rows_for_as_long_as_its_token_last
         return json.loads(answer) if answer.startswith("{") else answer
 
     def submit(*parts, key="night", **options):
-        return curl("batches", "-H", f"Idempotency-Key: {key}", *(f"-F{each}" for each in parts), **options)
+        return curl("batches?name=by-curl", "-H", f"Idempotency-Key: {key}", *(f"-F{each}" for each in parts), **options)
 
     def scenario(name, file, more=""):
         units = {"a": ("m", "parameters.gain = 2")}
@@ -57,6 +57,8 @@ def test_curl_submits_once_and_reads_the_same_rows_for_as_long_as_its_token_last
     lab.write("got.csv", curl(f"results/{run}", token=reader))
     assert lab.read("got.csv") == lab.reference()
     assert curl(f"results/{run}?signals=a.*&start=1&stop=2&every=5").count("\n") == 1 + 3
+    assert curl("status/by-curl")["runs"][0]["id"] == run
+    assert "a.u" in curl(f"results/{run}?inputs=true&stop=1").partition("\n")[0]
     for query in "partial", "partial=", "no-such-key", "every&every=5":
         assert "address" in curl(f"results/{run}?{query}", status=400)["error"]
     assert curl(f"report/{run}") == {"passed": True, **json.loads(lab.convoy("report", run, "--json").stdout)}
