@@ -1,8 +1,10 @@
-"""Batches' names on a real fleet: from the command line and from Python."""
+"""Batches' names on a real fleet: from the command line, from Python and in the dashboard."""
 
 import json
 
 import pytest
+from playwright.sync_api import expect
+from support.web import opened
 
 from convoy.errors import Refused
 
@@ -19,7 +21,7 @@ def files(tmp_path):
     return write
 
 
-def test_a_name_stands_for_the_newest_batch_so_named(morning, files):
+def test_a_name_stands_for_the_newest_batch_so_named(morning, files, browser):
     night, client, pair = morning.night, morning.night.client, files("a", "b")
     first = client.submit(pair, name="nightly").batch
     client.submit(pair)
@@ -31,6 +33,8 @@ def test_a_name_stands_for_the_newest_batch_so_named(morning, files):
     assert night.convoy("batches").stdout.count("nightly") == 2
     with pytest.raises(Refused, match=f"only an id.*{second}"):
         client.delete("nightly")
+    with opened(browser, night.fleet.profile) as page:
+        expect(page.locator("option", has_text="nightly · ")).to_have_count(2, timeout=90_000)
 
 
 def test_a_name_is_never_taken_for_a_run_or_an_id(morning, files):

@@ -38,7 +38,13 @@ def test_curl_submits_once_and_reads_the_same_rows_for_as_long_as_its_token_last
         return json.loads(answer) if answer.startswith("{") else answer
 
     def submit(*parts, key="night", **options):
-        return curl("batches?name=by-curl", "-H", f"Idempotency-Key: {key}", *(f"-F{each}" for each in parts), **options)
+        return curl(
+            "batches?name=by-curl",
+            "-H",
+            f"Idempotency-Key: {key}",
+            *(f"-F{each}" for each in parts),
+            **options,
+        )
 
     def scenario(name, file, more=""):
         units = {"a": ("m", "parameters.gain = 2")}

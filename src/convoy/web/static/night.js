@@ -291,7 +291,8 @@ export function nightPage(view, signal, id, settings) {
       h(
         "option",
         { value: b.id },
-        `${moment(b.submitted_at, true)} · ${count(b.runs, "run")} · ${several ? `${b.customer} · ` : ""}${b.id}`,
+        (b.name ? `${b.name} · ` : "") +
+          `${moment(b.submitted_at, true)} · ${count(b.runs, "run")} · ${several ? `${b.customer} · ` : ""}${b.id}`,
       );
     if (!location.hash.startsWith("#/batch/")) {
       const [before, [newest]] = [history.state, batches]; // the state outlives a reload
