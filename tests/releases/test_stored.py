@@ -191,10 +191,7 @@ def test_units_give_new_rows_from_a_stored_snapshot_only_if_it_is_a_pure_image(n
     assert from_steps.keys() == {"second", "third"} and {*from_steps.values()} <= {0, *images}
 
 
-def test_no_stored_snapshot_is_found_unfaithful(night, release, request):
-    if release >= (0, 5, 0):  # earlier ones are not signed, and so are never read
-        reason = "an earlier release's saved state is refused as another group's"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def test_no_stored_snapshot_is_found_unfaithful(night):
     assert "unfaithful" not in str(night.client.run("unfinished").notes)
 
 

@@ -168,7 +168,7 @@ def test_each_attempt_at_initialising_has_new_processes(lab):
     assert found["b.y"][-1] == 10 and found == lab.reference()
 
 
-def test_such_a_group_recovers_from_its_snapshot(lab):
+def test_such_a_groups_snapshot_serves_only_its_second_copy(lab):
     """It burns CPU until a snapshot is worth having, and then holds still until its host is killed."""
     gate, burning = lab.write("gate", ""), lab.write("burning", "")
     step = f"""{LAG} R[2] += 1e-12 * rand();
@@ -185,6 +185,6 @@ def test_such_a_group_recovers_from_its_snapshot(lab):
     gate.unlink()
     lab.fleet("start", "s-1")
     assert lab.columns(run) == lab.reference()
-    assert {each["from_step"] > 0 and not each["stood_in"] for each in lab.status(run)["recoveries"]} == {
-        True
-    }
+    status = lab.status(run)
+    assert {each["from_step"] > 0 and not each["stood_in"] for each in status["recoveries"]} == {False}
+    assert "unfaithful" not in str(status["notes"])

@@ -79,8 +79,13 @@ def load_parts(spec: GroupSpec, count: int, path: Path) -> list[bytes]:
 
 
 def _read_header(file: BinaryIO, path: Path, spec: GroupSpec, magic: bytes) -> None:
-    if file.read(len(magic)) != magic or _read(file, path) != identity(spec):
+    if file.read(len(magic)) != magic or _plain(_read(file, path)) != _plain(identity(spec)):
         raise Refused(f"{path}: this is not a saved state of this group")
+
+
+def _plain(encoded: bytes) -> bytes:
+    """msgspec sizes a struct's header by all its fields, so the same values have other bytes as it grows."""
+    return msgspec.msgpack.encode(msgspec.msgpack.decode(encoded))
 
 
 def identity(spec: GroupSpec) -> bytes:
