@@ -16,6 +16,7 @@ from support.waiting import until
 from convoy.broker.archive import contents
 from convoy.broker.archive.settings import Place
 from convoy.broker.archive.shelf import Shelf
+from convoy.broker.recover import sources
 from convoy.client.api import Client
 from convoy.errors import Refused
 from convoy.fleet import description, provision
@@ -88,7 +89,7 @@ def test_upgraded_brokers_serve_every_result_and_prune_only_what_they_were_given
 
 def test_it_is_read_and_copied_with_no_directory(stored, facts):
     store, batches = Place(at=str(stored / "archive")).open(), facts["batches"]
-    cluster = json.loads(next(stored.glob("archive/*/index-*")).read_bytes())["cluster"]
+    cluster = writer_of(stored)
     old, new = Shelf(store, cluster), Shelf(store, "new")
     new.init()
     assert not contents.read([new]).batches
@@ -109,3 +110,29 @@ def test_it_is_read_and_copied_with_no_directory(stored, facts):
         rows = sum(len(blocks.steps(block)) for _, block in contents.members([new], found.index, "rows"))
         figures = len([*contents.members([new], found.index, "figures")])
         assert (rows, figures) == ((0, 2) if found.batch.id == batches["expired"] else (2 * 101, 0))
+
+
+def writer_of(stored):
+    return json.loads(next(stored.glob("archive/*/index-*")).read_bytes())["cluster"]
+
+
+def test_a_trial_cannot_adopt_the_real_clusters_batches(stored):  # bug 4240
+    store = Place(at=str(stored / "archive")).open()
+    (trial := Shelf(store, "trial")).init()
+    with pytest.raises(OSError, match=f"is of cluster {writer_of(stored)}"):
+        trial.inherit()
+    (real := Shelf(store, writer_of(stored))).init()
+    assert real.inherit() == 3
+
+
+@pytest.mark.parametrize("adopts", [False, True])
+def test_old_batches_are_not_recovered_without_the_folder_that_has_their_deletions(stored, facts, adopts):
+    archives = {"archive": Place(at=str(stored / "archive")).open()}  # bug 4242
+    assert len(sources.gather([], archives).archived) == 3
+    (real := Shelf(archives["archive"], writer_of(stored))).init()
+    real.add_tombstones([facts["batches"]["whole"]])
+    if adopts:
+        real.inherit()
+    with pytest.raises(Refused, match=f"--cluster {real.cluster}"):
+        sources.gather([], archives, [sources.EARLY])
+    assert len(sources.gather([], archives, [real.cluster]).archived) == 2

@@ -10,6 +10,7 @@ from support.front import RIVAL, batch_of, ring
 from support.recovery import Recovered, backups, with_table
 
 from convoy.broker.recover import recovery
+from convoy.broker.upkeep import sealing
 from convoy.errors import Refused
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages import requests as rq
@@ -147,3 +148,20 @@ def test_a_batch_keeps_its_name(old, from_archive):
     stores, old.stores[0].fault = [] if from_archive else backups(old), None
     for cluster in old, Recovered(old, stores):
         assert [batch.name for batch in cluster.demand(rq.GetBatches()).batches] == ["nightly"]
+
+
+def test_an_early_batch_that_names_no_cluster_is_not_given_to_a_neighbour(old, monkeypatch):  # bug 4245
+    def unnamed(*arguments):
+        return structs.replace(sealing.new_index(*arguments), cluster="")
+
+    monkeypatch.setattr("convoy.broker.upkeep.archivist.new_index", unnamed)
+    runs, [store] = archived(old, SCENARIOS), old.stores
+    early = f"cluster-{old.id}/{batch_of(runs)}/"
+    store.objects = {key.replace(early, f"{batch_of(runs)}/"): data for key, data in store.objects.items()}
+    (neighbour := ArchivingCluster(archives=0, id="neighbour")).use(old.archives, init=True)
+    new = Recovered(neighbour, backups(neighbour))
+    assert not states(new) and new.report.lost == {recovery.UNCLAIMED: [batch_of(runs)]}
+    assert has_the_rows(Recovered(old, backups(old)), runs)
+    assert has_the_rows(Recovered(old, [], clusters=[old.id], mix=True), runs)
+    old.shelves()[0].inherit()
+    assert has_the_rows(Recovered(old, [], clusters=[old.id]), runs)

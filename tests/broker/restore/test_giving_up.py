@@ -176,3 +176,14 @@ def test_removing_them_loses_nothing_and_names_the_way_on():
     for name in LOST:
         cluster[name].kill()
     assert cluster.finish([run])[0].state == "finished"
+
+
+def test_the_successor_of_a_kept_run_is_kept():  # bug 4243
+    cluster, run, _ = with_a_run_on_the_lost()
+    cluster.demand(rq.Keep(batch_of([run])))
+    lose(cluster)
+    give_up(cluster)
+    cluster.finish([new := successor_of(cluster, run)])
+    cluster.demand(admin.SetRetention(0.0001), "b1", OPERATOR)
+    cluster.run(60)
+    assert cluster.rows(new) == toys.lockstep(ring(STEPS))

@@ -35,6 +35,7 @@ class Contents:
     batches: dict[str, Found] = field(default_factory=dict)  # oldest first
     tombstones: set[str] = field(default_factory=set)  # also of batches that never reached the archive
     unreadable: list[str] = field(default_factory=list)  # batches with a folder, but no intact index
+    unclaimed: set[str] = field(default_factory=set)  # of `batches`: the archives do not say whose they are
 
     def is_deleted(self, name: str) -> bool:
         """Of a run's id, or a batch's."""
@@ -65,6 +66,8 @@ def read(shelves: Sequence[Shelf]) -> Contents:
         elif batch in own or any(_is_ours(each, shelves[0].cluster, heirs) for each in indexes.values()):
             contents.tombstones.update(f"{batch}-{n}" for each in indexes.values() for n in each.deleted)
             found.append(_fullest(shelves, indexes, listing, contents))
+            if not (batch in own or heirs or any(each.cluster for each in indexes.values())):
+                contents.unclaimed.add(batch)
     found.sort(key=lambda each: each.batch.submitted_at)
     contents.batches = {each.batch.id: each for each in found if not _has_only_deleted_runs(each, contents)}
     return contents

@@ -138,7 +138,19 @@ class Shelf:
         """Gives the old batches to this cluster, unless another has them. Says how many there are."""
         self.require_init()
         if (old := self.old_batches()) and not self.heirs():
+            for batch in old:
+                self._refuse_another_clusters(batch)
             self.store.put(f"{_OLD_OWNER}/{_GIVEN}{self.cluster}", b"")
         if others := self.heirs() - {self.cluster}:
             raise OSError(f"its older batches were given to cluster {min(others)}, which can be done once")
         return len(old)
+
+    def _refuse_another_clusters(self, batch: str) -> None:
+        """A trial has the real cluster's batches under the same ids, and would prune their files."""
+        for file in self.old_listing(batch):
+            data = files.kind_of(file) == "index" and self.get(batch, file)
+            if data and (writer := files.unpack_index(data).cluster) not in ("", self.cluster):
+                raise OSError(
+                    f"its older batch {batch} is of cluster {writer}, and only that one may adopt it. "
+                    "If that cluster is gone for good, move its batches away or remove them by hand"
+                )

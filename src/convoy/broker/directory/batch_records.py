@@ -193,6 +193,8 @@ class BatchRecords:
             self.batches[batch.id] = batch
             if batch.continues:
                 self.successors[batch.continues] = batches.run_id(batch.id, 0)
+                if act := self.kept.get(batches.split(batch.continues)[0]):
+                    self.kept[batch.id] = act
             if batch.later:
                 self.backlogs[batch.id] = Backlog(batch)
         else:

@@ -36,6 +36,7 @@ NO_ARCHIVE = "archived, and no archive that was given has it"
 DAMAGED = "in an archive's file that is damaged or missing"
 NO_TABLE = "a shared table, without which its runs can neither go on nor be exported"
 HIDDEN = "parts of a damaged store, which may have been batches or deletions"
+UNCLAIMED = "archived before 0.6.0, by a cluster that nothing names; add --mix if it was this one"
 _LOST_ERROR = "the run was lost with the old cluster's brokers; submit it again"
 _UNKNOWN_SLOT = Slot("", 0, 0, (), Raw(msgpack.encode({})))
 
@@ -92,6 +93,8 @@ class Recovery:
             elif name in sources.unreadable:
                 self._lose(DAMAGED, name)
         self._stores.finish(entries)
+        for name in sorted(sources.unclaimed - known.keys()):
+            self._lose(UNCLAIMED, name)
         for store in sources.stores:
             if store.is_damaged or store in sources.doubtful:
                 self._lose(HIDDEN, store.name)

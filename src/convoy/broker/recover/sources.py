@@ -34,6 +34,7 @@ class Sources:
     unreadable: set[str]  # batches that have files in an archive, but no intact index
     notes: list[str]
     doubtful: list[Store]  # whose directory has records that are intact nowhere
+    unclaimed: set[str]  # early batches that were left out, as they may be another cluster's
 
 
 def gather(
@@ -45,7 +46,7 @@ def gather(
     """`clusters` names the folders to read in the archives. With `mix`, sources need not be related."""
     histories = old_directory.read(stores)
     notes, doubtful = [*_notes(stores, histories)], [s for h in histories if h.has_gaps for s in h.stores]
-    sources = Sources(stores, [], old_directory.merge(histories), {}, {}, set(), notes, doubtful)
+    sources = Sources(stores, [], old_directory.merge(histories), {}, {}, set(), notes, doubtful, set())
     signs = {store.name: {store.cluster} - {""} for store in stores}
     for store in stores:
         for batch, index in map(batches.split, store.logs()):
@@ -55,15 +56,22 @@ def gather(
     for history in histories:
         for store in history.stores:
             signs[store.name].update([str(history.founding)], history.batches)
-    for cluster, shelves in _shelves(
-        archives, clusters or {each.cluster for each in stores} - {""}, sources
-    ).items():
+    chosen = _shelves(archives, clusters or {each.cluster for each in stores} - {""}, sources)
+    for cluster, shelves in chosen.items():
         held = contents.read(shelves)
         writers = sorted({each.index.cluster for each in held.batches.values()} - {""})
         if cluster == EARLY and len(writers) > 1 and not mix:
             raise Refused(
                 f"the archive has batches of the clusters {listed(writers)}; choose one with --cluster"
             )
+        if cluster == EARLY and (owners := _upgraded_owners(shelves, writers) - chosen.keys()):
+            raise Refused(
+                f"the batches of {EARLY} belong to a cluster that was upgraded, and may have deleted some "
+                f"since; choose it with --cluster {min(owners)}"
+            )
+        if cluster != EARLY and not mix:
+            for batch in held.unclaimed.intersection(held.batches) - sources.known.keys():
+                sources.unclaimed.add(held.batches.pop(batch).batch.id)
         sources.shelves += shelves
         _take(held, sources)
         sources.notes.append(f"Batches in the archive of cluster {cluster}: {len(held.batches):,}.")
@@ -111,6 +119,11 @@ def _shelves(
     if others := [each for each in present if each not in shelves and each != EARLY]:
         sources.notes.append(f"The archive's folders of other clusters were not read: {listed(others)}.")
     return shelves
+
+
+def _upgraded_owners(shelves: Sequence[Shelf], writers: Sequence[str]) -> set[str]:
+    """The clusters that have adopted the early batches, or that wrote them and now have a folder."""
+    return {each for s in shelves for each in s.heirs() | set(writers).intersection(clusters_in(s.store))}
 
 
 def _take(held: Contents, sources: Sources) -> None:

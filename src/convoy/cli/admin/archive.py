@@ -113,8 +113,9 @@ def _explain(name: str, pruned: pruning.Pruned) -> None:
         )
     if pruned.unknown:
         complain(
-            f"{name}: this cluster did not write {listed(pruned.unknown)}, so a copy of its brokers may be "
-            "running. Stop that copy, and remove these by hand, or a recovery would believe them"
+            f"{name}: this cluster does not know {listed(pruned.unknown)}. If its brokers were put back to "
+            "an earlier state, these are real, and `convoy broker recover` brings them back. If a copy of "
+            "its brokers wrote them, stop that copy and remove them by hand, or a recovery would believe them"
         )
     if pruned.error:
         complain(f"{name}: was not pruned in full: {pruned.error}")
