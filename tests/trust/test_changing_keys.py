@@ -24,7 +24,7 @@ def test_runs_go_on_while_all_keys_change_and_then_the_old_intermediate_admits_n
     step = f'R[2] = R[3] + R[1] / 3 + t; if (R[3] > 1 && !access("{gate}", F_OK)) usleep(100000);'
     for supplier in "st":
         lab.fmu("m", [U, Y, GAIN], supplier=supplier, step=step)
-    lab.up(brokers=3)
+    lab.up(brokers=3, more="defaults.seats = 9")
     fleet = Fleet(lab.dir)
 
     def operate(*words):

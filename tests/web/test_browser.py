@@ -187,15 +187,12 @@ def test_no_two_boxes_of_any_graph_overlap(page):
 
 
 def test_progress_counts_steps_that_are_computed_but_not_yet_saved(page, morning):  # bug 4261
-    def half_computed(route):
-        night = route.fetch().json()
-        shown = {"state": "running", "saved_step": -1, "computed_step": 50, "steps": 100}
-        route.fulfill(json=night | {"runs": [run | shown for run in night["runs"]]})
-
-    page.route("**/api/night?*", half_computed)
+    night = page.evaluate(f"fetch('/api/night?id={morning.batch}').then((answer) => answer.json())")
+    for run in night["runs"]:
+        run.update(state="running", saved_step=-1, computed_step=50, steps=100)
+    page.route("**/api/night?*", lambda route: route.fulfill(json=night))
     page.reload()
     expect(page.locator("a.run-row .percent")).to_have_text(["50%"] * 3)
-    page.unroute_all(behavior="ignoreErrors")
 
 
 def test_a_live_run_through_a_stall_a_recovery_and_lost_brokers(page, morning):
