@@ -111,6 +111,6 @@ def test_a_rerun_starts_in_its_originals_order_however_it_is_grouped(pump, tmp_p
     stored = replace(resolve(scenario, offers(pump)), start_order=())  # as earlier releases planned it
     saved = values_of(stored, plain_loop.run(stored, {pump.sha256: pump}))
     assert (saved[0]["u2.y"], run(scenario, pump, tmp_path)[1][0]["u2.y"]) == (1, 0)
-    assert run(pinned(stored), pump, tmp_path) == (stored, saved)
+    assert run(pinned(stored), pump, tmp_path) == (replace(stored, date=0), saved)
     monkeypatch.setattr(grouping, "groups", lambda *_: [(0, [0]), (0, [1]), (0, [2])])
     assert run(pinned(stored), pump, tmp_path)[1] == saved

@@ -106,3 +106,40 @@ def test_a_wrong_row_0_is_taken_back_with_the_exchange_that_gave_it(monkeypatch)
     world.finish()
     assert (log.status().state, log.rows()) == ("finished", ROWS)
     assert [mark for kind, mark, _ in log.records if kind == Kind.EXCHANGE] == [0, 1]
+
+
+@pytest.mark.parametrize("fault", [None, "takeover", "worker"])
+@pytest.mark.parametrize("limit", [{"seats": 1}, {"defaults": Policy(seats=1)}], ids=["host_seats", "seats"])
+def test_nor_does_it_where_the_other_hosts_are_busy(limit, fault):  # bugs 4221 and 4222
+    world, scenario = World(), toys.ring(SUPPLIERS, 60)
+    world.supplier("ash")
+    world.supplier("birch", hosts=3, **limit)
+    faulty = world.hosts["birch-1"]
+    faulty.make_group = lambda spec: toys.ToyGroup(spec, faulty.files, lambda what, step: step == 20)
+    world.run(4)
+    logs = [world.submit(scenario, scouts=False) for _ in range(9)]
+    while not all(log.last(Kind.END) for log in logs):
+        assert world.now_s < 700
+        world.run(world.random.uniform(3, 9))
+        if fault == "takeover":
+            world.fail_over()
+        for worker in [each for each in faulty.workers if each.events and fault == "worker"]:
+            worker.events.ended(-9)
+    assert [(log.status().error, log.rows()) for log in logs] == [(None, toys.lockstep(scenario))] * 9
+
+
+def test_a_wrong_reading_in_the_initial_exchange_is_outvoted_though_row_0_is_right(monkeypatch):  # bug 4220
+    def read(group, read=toys.ToyGroup.read):
+        row, changed = read(group)
+        if group.spec.units[0].name == "u1" and (not spoilt or spoilt == [group]):
+            spoilt[:] = [group]
+            return bytes([row[0] ^ 1]) + row[1:], changed
+        return row, changed
+
+    world, spoilt = World(), []
+    monkeypatch.setattr(toys.ToyGroup, "read", read)
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=3)
+    log = world.submit(SCENARIO, scouts=False)
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", ROWS) and "taken back" in log.status().notes[0]

@@ -801,10 +801,8 @@ def test_a_worker_that_is_killed_again_and_again_keeps_no_other_seat():  # bug 6
 @pytest.mark.parametrize("in_second", [False, True])
 @pytest.mark.parametrize("cut_s", [1.0, 4.5, 6.0, 7.3, 9.0, 12.0, 19.0, 23.0, 30.0])
 def test_a_host_that_was_cut_off_keeps_its_own_seat_for_the_run_that_had_it(cut_s, in_second):  # bug 601
-    world, scenario = limited({}, SEAT, birch_hosts=2), toys.ring(["birch", "cedar"], 100)
+    world, scenario = limited({}, SEAT, birch_hosts=1), toys.ring(["birch", "cedar"], 100)
     long = toys.ring(["birch", "cedar"], 100_000)
-    world.submit(long, scouts=False)
-    world.run(2)
     first = world.submit(scenario, scouts=False)
     world.until(lambda: first.status().computed_step > 0)
     host, later = world.hosts[first.status().units["u0"].host], world.submit(long, scouts=False)

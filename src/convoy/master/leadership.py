@@ -121,6 +121,8 @@ class Leadership:
         status = report.outline(self.job, broker)
         status.state, status.ended_at = "cancelled", self._around.clock.unix_s
         fill_from_log(status, self._log, rows[0] if rows else -1, status.ended_at)
+        if status.computed_step != status.saved_step:
+            status.notes.append(report.COMPUTED_ONCE)
         if not self.cancelled:
             status.state = "failed"
             status.error = (

@@ -18,6 +18,7 @@ from convoy.text import listed, quoted
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.status import UNSETTLED, RunStatus, State, UnitStatus
 
+COMPUTED_ONCE = "Its later steps were computed only once, so they are not in its results."
 _STANDSTILL_S = 8.0  # a run that has saved nothing for so long says what it waits for
 
 
@@ -86,6 +87,8 @@ class Report:
         result.saved_step = self._saver.written_step
         result.note_warnings(self._saver.warnings.written)
         result.computed_step = max(result.computed_step or 0, result.saved_step) if self._supervisor else -1
+        if state == "cancelled" and self._saver.logged_step > result.saved_step:
+            result.notes.append(COMPUTED_ONCE)
         if state == "finished" and self._exact.stop:
             result.steps, result.stopped_by = self._exact.stop
         return result

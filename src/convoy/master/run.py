@@ -83,6 +83,8 @@ class Run:
         self.roster = Roster(job, leadership.epoch, log, rows, self.exact, around, routes, leadership.numbers)
         for index, lines in self._record.lines.items():
             self.roster.slots[index].working_line, self.roster.slots[index].second_line = lines
+        for slot in self.roster.slots:
+            slot.outvoted_hosts = self._differences.outvoted_hosts(slot)
         self._saver = Saver(self.exact, log, rows, around.clock)
         self._feeder = Feeder(self.exact, self._saver.warnings, around.send, around.clock)
         self._dataflow = Dataflow(self.exact, self.roster.slots, self._feeder)
@@ -322,7 +324,7 @@ class Run:
             slot.second_line = slot.working_line + 1
         record = self._supervisor.take_record()
         assert record
-        record.attempt += 1
+        record.attempt, record.givers = record.attempt + 1, {}
         for group, given in record.votes.items():
             record.votes[group] = {line: min(step, written_step) for line, step in given.items()}
         if written_step < 0:  # row 0 may be the wrong one

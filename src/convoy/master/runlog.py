@@ -108,6 +108,7 @@ class PlacesRecord(Struct):
     seconds: dict[int, Place] = {}  # by group
     lines: dict[int, tuple[int, int]] = {}  # by group: of its working and its second copy, unless 0 and 1
     votes: dict[int, dict[int, int]] = {}  # by group: `Marks.given`, as it was then
+    givers: dict[int, list[tuple[str, int]]] = {}  # by group: the hosts and lines whose rows are not repeated
     impure_groups: list[int] = []
     attempt: int = 0  # how often unsaved rows have been taken back. Drafts of an earlier attempt are void...
     first_attempt: int = 0  # ...and so is an exchange from before this one

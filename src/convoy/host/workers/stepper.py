@@ -39,6 +39,8 @@ from convoy.wire.messages.stepping import (
     Outputs,
     Reading,
     digest,
+    fingerprint,
+    readings_sum,
 )
 
 _SLICE_S = 0.02  # rows are sent, and new messages read, at least this often between steps
@@ -109,12 +111,15 @@ class Stepper:
         if beginning is None:
             self._send(Reading(self._copy, *reading, *group.doubts()))
             return
+        seen = [fingerprint(reading[0])]
         for inputs, gaps in zip_longest(beginning.inputs, beginning.gaps):
             self._input_sum = crc32(inputs, self._input_sum)
             group.set(inputs, gaps)
-            group.read()
-        if self._start().row != beginning.row:
-            raise ModelError(self._spec.units[0].name, 0, "differs", "row 0 differs from the saved one")
+            seen.append(fingerprint(group.read()[0]))
+        if self._start().row != beginning.row or beginning.readings not in (b"", readings_sum(seen)):
+            raise ModelError(
+                self._spec.units[0].name, 0, "differs", "its initial values differ from the first copy's"
+            )
         if not create.restores:
             self._begin_turn(self._turn, 0)
 

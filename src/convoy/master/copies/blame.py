@@ -19,7 +19,7 @@ from convoy.wire.formats.records import Job
 
 _MOST_REWINDS = 3
 # What a model may report for a trouble of its host's, such as a full disk or a flipped bit.
-_PASSING = ("error", "discard", "nan", "terminate")
+_PASSING = ("error", "discard", "nan", "terminate", "undefined", "inaccurate", "chatter", "too_large")
 
 
 class Deadlocked(Exception):

@@ -157,6 +157,9 @@ class Slot:
     is_alone: bool = False  # there is no room for a second copy beside the working one
     is_impure: bool = False  # something other than its inputs has reached it, so no image is unbroken
     started_s: float = 0.0  # the latest time at which a copy that a new one must be kept apart from began
+    # By host and line: the last new row that it gave there. Until that is repeated, it has had its vote.
+    givers: dict[tuple[str, int], int] = field(default_factory=dict)
+    outvoted_hosts: set[str] = field(default_factory=set)  # on which it gave rows that were taken back
     last_host: str | None = None  # of its working copy
     outlook: Outlook | None = None  # the last of any working copy
     history: History = field(default_factory=History)
@@ -175,6 +178,17 @@ class Slot:
     def step_cost_s(self) -> float:
         """Of its real units, or 0 until they have been timed."""
         return self.cpu_s / max(self.timed_steps, 1)
+
+    def rival_hosts(self, line: int) -> set[str]:
+        """Those on which a copy of this line would only confirm the same host's rows."""
+        hosts = {
+            host for (host, own), step in self.givers.items() if own != line and step > self.marks.repeated
+        }
+        return hosts | ({self.working.host.name} if self.working and self.working.line != line else set())
+
+    def shunned(self, candidates: list[Host]) -> Counter[Host]:
+        """For a new working copy. No number of losses or full hosts outweighs wrong rows."""
+        return self.history.lost_on + Counter({h: 1000 for h in candidates if h.name in self.outvoted_hosts})
 
     def swap_lines(self) -> None:
         self.working_line, self.second_line = self.second_line, self.working_line

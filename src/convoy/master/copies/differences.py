@@ -45,7 +45,10 @@ class Differences:
         """Gives the difference, with a verdict if it settles an earlier one."""
         slot, earlier = copy.slot, self._own(copy.slot)
         new = Difference(slot.marks.index, unit, mishap.step, copy.host.name, copy.from_snapshot)
-        new.row, new.first_host = fingerprint(mishap.row), slot.last_host or ""
+        givers = (
+            host for (host, line), step in slot.givers.items() if line != copy.line and step >= new.step
+        )
+        new.row, new.first_host = fingerprint(mishap.row), next(givers, slot.last_host or "")
         new.in_warning = mishap.kind == "warns"
         log.warning("%s: %s", self._run, _deed(new, slot.marks.units))
         rivals = [each for each in earlier if each.step == new.step and not (each.restored and new.restored)]

@@ -115,6 +115,7 @@ class Feeder:
             exact.take(marks, count, rows, outputs.digest)
             self._warnings.take(marks.index, outputs)
             slot.ageing.note(marks.real, self._clock.now_s)
+            slot.givers[copy.host.name, copy.line] = last
         else:
             self._compare(copy, outputs, rows)
         stream.done = last

@@ -35,8 +35,8 @@ from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS, Start
 
 _REST_S, _BLOCK_STEPS = 0.5, 4096  # between its blocks, each an exchange, unless so many steps wait
 _TRIES_ELSEWHERE = 3  # on each other host, before it shares the working copy's
-_MAKE_ROOM_S = 1.0  # a second copy that has no place elsewhere by then takes the working copy's
-_ELSEWHERE_S = 5.0  # if that is gone, another host is asked after this
+_MAKE_ROOM_S = 1.0  # after the last step, the working copy ends once its second has waited so long
+_ELSEWHERE_S = 5.0  # and another host is asked after this
 _LONGEST_RETRY_S = 5.0
 _TROUBLE_FROM_LOSSES = 3
 _TWIN_FROM_S = 1.0  # of CPU that a second copy has yet to replay
@@ -94,7 +94,12 @@ class Seconds:
             return True
         if copy is None or copy.host.quiet_s >= UNREACHABLE_S:
             return not self._candidates(slot)
-        return copy.is_queued and copy.host.answered_s - slot.seconding.queued_s >= _ELSEWHERE_S
+        is_in_line = copy.host.name != slot.last_host and _is_full(copy.host, slot.marks.group)
+        return (
+            copy.is_queued
+            and not is_in_line
+            and copy.host.answered_s - slot.seconding.queued_s >= _ELSEWHERE_S
+        )
 
     def needs_host(self, slot: Slot) -> bool:
         """Whether a draining host must keep the working copy, lest it stop before it has run the second.
@@ -154,7 +159,9 @@ class Seconds:
                 self._try_other_platforms(slot)
         elif slot.working or slot.marks.real >= self._exact.end_step:
             drawn = self._with_room(slot, self._draw(slot))
-            hosts = drawn or self._with_room(slot, self._hosts.candidates(slot.marks.group))
+            hosts = drawn or self._with_room(
+                slot, self._most_apart(slot, self._hosts.candidates(slot.marks.group))
+            )
             slot.is_alone = not hosts
             self._reserve(slot, hosts)
 
@@ -189,30 +196,41 @@ class Seconds:
     def _draw(self, slot: Slot) -> list[Host]:
         """Only for a first try."""
         is_first = not (slot.seconding.lost_on or self._differences.open(slot))
-        return draw(self._hosts, slot.marks.group, self._clock.now_s) if is_first else []
+        drawn = draw(self._hosts, slot.marks.group, self._clock.now_s) if is_first else []
+        return self._impartial(slot, drawn)
 
     def _candidates(self, slot: Slot) -> list[Host]:
         """A draining host finishes what it has begun, if no other can."""
         group = slot.marks.group
         willing, hosts = self._hosts.candidates(group), self._hosts.by_supplier[group.supplier]
-        if any(not slot.seconding.lost_on[host] for host in willing):
-            return willing
+        if self._impartial(slot, willing) or any(not slot.seconding.lost_on[host] for host in willing):
+            return self._most_apart(slot, willing)
         return [host for host in hosts if host.reachable and host.runs(group) and not host.load.disk_failed]
 
-    def _shunned(self, slot: Slot, candidates: list[Host]) -> Counter[Host]:
-        """The working copy's host comes last, as one fault could take or mislead both copies.
+    def _impartial(self, slot: Slot, hosts: list[Host]) -> list[Host]:
+        """Those that have not given the rows themselves, unless they have proved unable to."""
+        if slot.history.last_kind == "withdrawn":
+            return []  # one has lacked a path or a server, and all but the working copy's may
+        rivals, lost_on = slot.rival_hosts(slot.second_line), slot.seconding.lost_on
+        return [host for host in hosts if host.name not in rivals and lost_on[host] < _TRIES_ELSEWHERE]
 
-        Before it come those that share a machine or a disk with it, and then any that has just differed.
-        """
-        shunned, group = slot.seconding.lost_on.copy(), slot.marks.group
-        first = self._roster.last_host(slot)
-        differed = {each.host for each in self._differences.open(slot)}
+    def _most_apart(self, slot: Slot, hosts: list[Host]) -> list[Host]:
+        """A faulty host would confirm itself, so a busy other one is waited for. Best is an undisputed one."""
+        impartial = self._impartial(slot, hosts)
+        disputed = slot.outvoted_hosts | {each.host for each in self._differences.open(slot)}
+        others = self._hosts.by_supplier[slot.marks.group.supplier]
+        if not impartial and any(not each.reachable for each in others):  # they may be coming back one by one
+            return [host for host in hosts if host.steady]
+        return [host for host in impartial if host.name not in disputed] or impartial or hosts
+
+    def _shunned(self, slot: Slot, candidates: list[Host]) -> Counter[Host]:
+        """The working copy's host comes last, and before it those that share a machine or a disk with it."""
+        shunned, first = slot.seconding.lost_on.copy(), self._roster.last_host(slot)
         for host in candidates:
-            if host is first:  # after the last step its seat or memory may be all that there is
-                shunned[host] += 2 if self._exact.is_computed and not differed else _TRIES_ELSEWHERE + 2
-            elif first and host.is_beside(first) and not host.contains(group):
+            if host is first:
+                shunned[host] += _TRIES_ELSEWHERE
+            elif first and host.is_beside(first) and not host.contains(slot.marks.group):
                 shunned[host] += 1
-            shunned[host] += host.name in differed and host is not first
         return shunned
 
     def _reserve(
@@ -300,6 +318,7 @@ class Seconds:
         if not here.load.draining:
             most, tried = nearness(here) - (not leaves), slot.seconding.lost_on
             others = [host for host in others if nearness(host) <= most and host.steady and not tried[host]]
+            others = others if parts else self._impartial(slot, others)
         if (roomy := self._with_room(slot, others)) and not slot.interim and copy.stream.attached:
             self._roster.make_interim(copy)
             self._reserve(slot, roomy)
@@ -311,24 +330,26 @@ class Seconds:
         return host.runs(group) and host.rations(group) and not self._has_seats(host, group, one_more=False)
 
     def _tend_queued(self, copy: Copy) -> None:
-        slot, waited_s = copy.slot, self._clock.now_s - copy.placed_s
-        unseated = self._seating.lacks_seats(copy.host.supplier, copy.name)
-        if slot.working and self._seating.is_overdrawn(copy.host.supplier, copy.name):
-            unseated = False  # only the working copy's own host can pass its seats on
-        # After the last step, it waits for the very place that its run gives up.
-        in_line = self._exact.is_computed and (unseated or copy.host.name == slot.last_host)
-        if not copy.is_connected or (copy.host.answered_s - copy.placed_s >= _ELSEWHERE_S and not in_line):
+        slot, host, is_computed = copy.slot, copy.host, self._exact.is_computed
+        unseated = self._seating.lacks_seats(host.supplier, copy.name)
+        # Beyond a lowered limit, only the working copy's own host can pass its seats on.
+        own = slot.working.host if slot.working else None
+        is_overdrawn = self._seating.is_overdrawn(host.supplier, copy.name)
+        if not copy.is_connected:
             self.replace(copy)
-            if self.is_owed(slot) and not copy.is_connected:  # at once, or a queued run would get its seat
+            if self.is_owed(slot):  # at once, or a queued run would get its seat
                 self._reserve(slot, self._candidates(slot))
-        elif in_line:
+        elif is_computed and is_overdrawn and own and own is not host and own.runs(slot.marks.group):
+            self._roster.release(copy)
+            self._reserve(slot, [own])
+        elif is_computed and (unseated or host.name == slot.last_host):  # for the place that its run gives up
             self._make_room(slot)
-        elif waited_s >= _MAKE_ROOM_S and self._exact.is_computed and (working := slot.working):
-            if working.host.reachable and working.host.runs(slot.marks.group):
+        elif host.answered_s - copy.placed_s >= _ELSEWHERE_S:
+            others = (each for each in self._candidates(slot) if each is not host)
+            if not is_computed or any(not _is_full(each, slot.marks.group) for each in others):
                 self._roster.release(copy)
-                self._reserve(slot, [working.host])
-            else:
-                self._make_room(slot)
+        elif self._clock.now_s - copy.placed_s >= _MAKE_ROOM_S:
+            self._make_room(slot)  # another run's second copy may wait for that very place
 
     def _make_room(self, slot: Slot) -> None:
         """After the last step the working copy is of no more use, and may hold the only seat or licence."""
@@ -351,7 +372,8 @@ class Seconds:
             slot.renew_line(copy)  # its snapshot may be what is wrong
         self.replace(copy)
         self._make_room(slot)
-        if state.losses >= _TROUBLE_FROM_LOSSES and self._exact.is_computed:
+        has_tried_all = all(state.lost_on[host] for host in self._candidates(slot))
+        if state.losses >= _TROUBLE_FROM_LOSSES and self._exact.is_computed and has_tried_all:
             state.trouble = failure.not_repeated(slot.marks, state.losses, copy.host.name, mishap)
         elif self.is_owed(slot):  # at once, or a queued run would get its seat
             self._reserve(slot, self._candidates(slot), urgent=mishap.event is not Event.DECLINED)
@@ -423,6 +445,10 @@ class Seconds:
             self._feeder.feed(copy, limit)
             if copy.stream.sent > sent and copy.stream.sent + _BLOCK_STEPS > limit:
                 copy.level_s = self._clock.now_s
+
+
+def _is_full(host: Host, group: Group) -> bool:
+    return host.runs(group) and host.lacks_room(group)
 
 
 def reached_step(slot: Slot) -> int:

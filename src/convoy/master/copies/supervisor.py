@@ -51,6 +51,12 @@ def _place(copy: Copy) -> Place:
     return Place(copy.name, copy.host.name, copy.slot.history.lost_at)
 
 
+def _givers(slot: Slot) -> list[tuple[str, int]]:
+    """The working copy may give rows before the next record."""
+    working = [(slot.working.host.name, slot.working.line)] if slot.working else []
+    return sorted({*working, *(giver for giver, step in slot.givers.items() if step > slot.marks.repeated)})
+
+
 def expected_recovery_s(copy: Copy) -> float | None:
     """From the death of its host until its run saves again."""
     if (outlook := copy.outlook) is None:
@@ -88,6 +94,9 @@ class CopySupervisor:
         for slot in roster.slots:
             slot.started_s = self._clock.now_s
             self._count_earlier_votes(slot)
+            slot.givers = dict.fromkeys(
+                [*record.givers.get(slot.marks.index, ()), *_givers(slot)], slot.marks.real
+            )
 
     def _count_earlier_votes(self, slot: Slot) -> None:
         """Only a working copy gives new rows, and none is stored before the record that names its line."""
@@ -115,6 +124,7 @@ class CopySupervisor:
         self._changed = self._differences.changed = False
         record.places = [_place(slot.working) if slot.working else None for slot in slots]
         record.votes = {slot.marks.index: dict(slot.marks.given) for slot in slots}
+        record.givers = {slot.marks.index: _givers(slot) for slot in slots}
         record.impure_groups = [slot.marks.index for slot in slots if slot.is_impure]
         return record
 
@@ -262,19 +272,27 @@ class CopySupervisor:
 
     def _start(self, slot: Slot, role: Role, candidates: list[Host]) -> None:
         if candidates:
-            shunned = slot.history.lost_on.copy()
+            shunned, rivals = slot.shunned(candidates), slot.rival_hosts(slot.working_line)
+            shunned.update(host for host in candidates if host.name in rivals)
             if second := slot.second:
                 shunned.update({host: second.nearness(host) for host in candidates})
-            shunned.update(host for host in candidates if host.name in self._differences.outvoted_hosts(slot))
             is_working = role is Role.WORKING
             host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, is_working)
             self._launch(self._roster.reserve(slot, host, role, urgent=True))
 
     def _launch(self, copy: Copy) -> None:
         slot, marks, moving = copy.slot, copy.slot.marks, copy.role is Role.MOVING
+        voted = {line for host, line in slot.givers if host == copy.host.name}
+        has_voted = slot.working_line in voted
+        if voted == {slot.second_line} and not moving and copy.host.name in slot.rival_hosts(copy.line):
+            # The host goes on with its own line, or it would confirm its own rows.
+            for other in filter(None, (slot.second, slot.interim)):
+                self._roster.release(other)
+            slot.swap_lines()
+            copy.line, has_voted = slot.working_line, True
         image_step = 0 if moving and slot.history.lost_on else self._image_step(slot)
         is_behind = marks.given.get(slot.second_line, -1) < marks.given.get(slot.working_line, -1)
-        if is_behind and not (image_step or moving or slot.second or slot.interim):
+        if is_behind and not (has_voted or image_step or moving or slot.second or slot.interim):
             # Its replay then counts as the second computation, and the lost line's snapshots remain of use.
             slot.swap_lines()
             copy.line = slot.working_line

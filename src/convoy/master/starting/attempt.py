@@ -13,7 +13,7 @@ from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.init_search import Symptom
 from convoy.scenario.semantics.initialisation import Care, Gaps, Moment, Rounds, Treatments
 from convoy.scenario.semantics.stop_watch import ends_at_once
-from convoy.wire.messages.stepping import Beginning, Outputs, Reading, fingerprint
+from convoy.wire.messages.stepping import Beginning, Outputs, Reading, fingerprint, readings_sum
 
 Question = tuple[bytes | None, Gaps, bool]  # as in Exchange
 LEAVE: Question = None, Gaps(), False
@@ -143,7 +143,7 @@ class Attempt:
             rounds = dialogue.questions[: dialogue.questions.index(LEAVE)]
             inputs = [inputs for inputs, _, _ in rounds if inputs is not None]
             gaps = [gaps for _, gaps, _ in rounds] if self._treatments.late else []
-            beginnings.append(
-                Beginning(inputs, rows.get(0, 1), dialogue.care, gaps, dialogue.warned, may_use_runner=True)
-            )
+            beginning = Beginning(inputs, rows.get(0, 1), dialogue.care, gaps, dialogue.warned, True)
+            beginning.readings = readings_sum(dialogue.answers[: len(inputs) + 1])
+            beginnings.append(beginning)
         return ExchangeRecord(beginnings, self._rounds.settled)

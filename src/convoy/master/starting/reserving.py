@@ -217,6 +217,7 @@ class Reserving:
         if (
             slot.working
             or slot.history.lost_on
+            or slot.outvoted_hosts
             or self._declined[slot]
             or self._cramped
             or self._dealt.get(slot)
@@ -239,7 +240,7 @@ class Reserving:
             return hosts.random.choice(roomy)
         clock = self._around.clock
         dealt = self._dealt.pop(slot, "") if clock.unix_s < self._dealt_until else ""
-        return hosts.choose(slot.marks.group, roomy, slot.history.lost_on, clock.now_s, dealt=dealt)
+        return hosts.choose(slot.marks.group, roomy, slot.shunned(roomy), clock.now_s, dealt=dealt)
 
     def start_over(self) -> None:
         self._roster.release_all()

@@ -120,7 +120,9 @@ class Starter:
             # Trials on several hosts would compare the hosts, and not the treatments.
             host = self._suspects.get(slot)
             if host is None or host not in candidates:
-                host = self._hosts.choose(slot.marks.group, candidates, history.lost_on, now_s, orphan=True)
+                host = self._hosts.choose(
+                    slot.marks.group, candidates, slot.shunned(candidates), now_s, orphan=True
+                )
             self._start(self._roster.reserve(slot, host, Role.WORKING, urgent=True, spec=dialogue.spec))
 
     def _drop(self, copy: Copy) -> None:

@@ -5,7 +5,7 @@ pause cannot disturb its successor. A turn is one attachment of a master to a co
 is lost or reordered, and blocks of any other turn are ignored.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import zip_longest
 from typing import Annotated, Literal
 
@@ -53,6 +53,11 @@ def fingerprint(rows: bytes) -> bytes:
     return xxh3_128_digest(rows)
 
 
+def readings_sum(fingerprints: Iterable[bytes]) -> bytes:
+    """Of a group's readings in the initial exchange. Others got those, so every copy must repeat them."""
+    return fingerprint(b"".join(fingerprints))
+
+
 InputSum = tuple[int, int]
 """A step, and the CRC-32 of all a group's inputs up to it, from the first of its initial exchange."""
 
@@ -66,6 +71,7 @@ class Beginning(Struct, array_like=True):
     gaps: list[Gaps] = []  # for each round, if any unit of the run was late
     warned: tuple[int, ...] = ()  # as in the Reading of that row
     may_use_runner: bool = False  # 0.5.0 had none, and its runs go on from the snapshots that it took
+    readings: bytes = b""  # see `readings_sum`. Before 0.7.0 there was none
 
 
 class ForCopy(Message):
