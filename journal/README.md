@@ -14,6 +14,6 @@ figures are from the time of the decision. The current ones are in [docs](../doc
 | Load | [Starts and shares on a host](starts-and-shares.md), [fair shares](fair-shares.md), [pausing](pausing.md), [the cost of a campaign](cost-of-a-campaign.md), [a slow broker](a-slow-broker.md), [masters near their suppliers](near-masters.md), [hosts can leave](hosts-can-leave.md), [placement and moves](placement-and-moves.md), [sharing out cores](sharing-out-cores.md), [spreading masters](spreading.md), [too many runs](overload.md), [seats](seats.md), [quiet links](quiet-links.md), [many brokers](many-brokers.md), [the night](the-night.md), [nights with Newton](nights-with-newton.md) |
 | Trust | [Private values](private-values.md), [current builds](current-builds.md), [Identity](identity.md), [the register](register.md), [keys can change](keys-can-change.md), [hosts can leave](hosts-can-leave.md), [boundaries](boundaries.md), [one policy for all hosts](policy-across-hosts.md), [closing is a record](closing-is-a-record.md), [the model library](model-library.md), [pins and proof](pins-and-proof.md), [an instance's files](own-files.md), [fixed paths and shared processes](confinement.md), [an instance's ports](fixed-ports.md), [namespaces in place of intercepted calls](own-namespaces.md), [the audit log](audit-log.md) |
 | Connections | [The transport](transport.md), [how offers travel](offers.md), [a client that installs anywhere](portable-client.md), [plain HTTP](plain-http.md), [upgrades](upgrades.md), [a client's failover](client-failover.md), [late requests](late-requests.md), [the fleet's relay](relay.md) |
-| Engineers' tools | [Stated times](stated-times.md), [Submission](submission.md), [drawing cases](sampling.md), [shared tables](shared-tables.md), [status](status.md), [forecasts](forecast.md), [why a run is slow](why-it-is-slow.md), [result files](result-files.md), [CSV](csv-reading.md), [units in headings](units-in-headings.md), [stated inputs](stated-inputs.md), [rounded times](rounded-times.md), [what a signal means](meaning.md), [SSP](ssp-import.md), [the dashboard](dashboard.md), [judging a night](judging.md), [tolerances](tolerances.md), [counting warnings](warnings.md) |
+| Engineers' tools | [Variants](variants.md), [inputs and batch names](inputs-and-batch-names.md), [stated times](stated-times.md), [Submission](submission.md), [drawing cases](sampling.md), [shared tables](shared-tables.md), [status](status.md), [forecasts](forecast.md), [why a run is slow](why-it-is-slow.md), [result files](result-files.md), [CSV](csv-reading.md), [units in headings](units-in-headings.md), [stated inputs](stated-inputs.md), [rounded times](rounded-times.md), [what a signal means](meaning.md), [SSP](ssp-import.md), [the dashboard](dashboard.md), [judging a night](judging.md), [tolerances](tolerances.md), [counting warnings](warnings.md) |
 | Checking | [Steady tests](steady-tests.md), [A short manual](short-manual.md), [the size of the source and the time of the tests](size-of-the-source.md), [The whole-system simulator](whole-system-simulator.md), [the promises](checking-the-promises.md), [their list and latest results](promise-list.md), [making checks strict again](strict-checks.md), [documents that disagreed](documents-that-disagreed.md), [Windows models, the client, HTTP, replay and the dashboard](checking-reach.md), [old experiments](experiments/README.md) |
 | Figures | [The closing timings of 0.6.0](figures/closing-timings-0.6.0.md), [The figures at 0.6.0, in full](figures/in-full.md), [0.6.0 at full size](figures/at-full-size.md), [What the new rules of 0.6.0 cost](figures/cost-of-the-new-rules.md), [Power loss and images on separate machines](figures/power-loss-and-images.md), [What the fixes of 0.5.0 cost](figures/cost-of-the-fixes.md), [the closing timings of 0.4.0](figures/closing-timings.md), [one machine](figures/one-machine.md), [separate machines](figures/separate-machines.md), [earlier releases](figures/earlier-releases.md), [scouts](figures/scouts.md), [public FMUs and SSP](figures/public-fmus.md), [commands](figures/commands.md), [forecasts](figures/forecasts.md), [chaos and simulators](figures/promises.md), [log, vault, relay and models](figures/parts.md) |
