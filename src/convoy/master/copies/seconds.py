@@ -215,7 +215,7 @@ class Seconds:
         return [host for host in hosts if host.name not in rivals and lost_on[host] < _TRIES_ELSEWHERE]
 
     def _most_apart(self, slot: Slot, hosts: list[Host]) -> list[Host]:
-        """A faulty host would confirm itself, so a busy other one is waited for. Best is an undisputed one."""
+        """A faulty host would confirm itself, so a busy other one is waited for: best an undisputed one."""
         impartial = self._impartial(slot, hosts)
         disputed = slot.outvoted_hosts | {each.host for each in self._differences.open(slot)}
         others = self._hosts.by_supplier[slot.marks.group.supplier]
