@@ -58,3 +58,19 @@ COSTS
 - **A new master thought that the second line had no snapshots,** since its recorded progress was old, and replayed it from step 0.
 - **Two runs with one seat each deadlocked** when finished second copies kept their seats until all rows were saved.
 - **Draining a host replayed impure models from step 0,** once their images could no longer lead. Now the two copies swap roles, and the old one leaves as a second copy.
+
+## What a review found
+
+A reviewer who wrote none of this got wrong rows on real processes. About 8,000 simulated stories with single errors had found nothing: every find needed a host that errs *every* time, or a value that is not a row.
+
+| Bug | What we had assumed | The rule now |
+| --- | --- | --- |
+| 4220 | That comparing row 0 covers the start. But other units read a group's values during the initial exchange, and row 0 can be right after a wrong reading. | `Beginning` holds a digest of every reading, which each later copy must repeat. |
+| 4221 | That "another host where there is one" meant one with room. With one seat a host, the second copy took the first one's place, and a faulty host confirmed itself in 2 of 9 runs. | The slot records which host gave rows in which line. The second copy waits for another host, however busy, and shares one only if no other can run the model. A rebuilt working copy on a host that has voted goes on in that host's line. |
+| 4222 | That any host will do after a take-back. 5 of 9 runs returned to the outvoted one, and failed. | It comes last, also after a takeover. |
+| 4223 | That `cancel` always computes drafts again. A paused run has no master to do it. | Its status says that they were dropped. |
+| 4224 | That the solver's failures are the model's. One instance's NaN derivative failed a run. | They get a second try, like a NaN output. |
+| 4226 | That a twin on the working copy's host is a second opinion. | Open. It only keeps saving going, and the second copy still fails the run. The other choice is to save nothing during a replay (bugs 113 and 2284). |
+
+Waiting has a price: with one seat on each of two hosts, a short run's second computation can wait for a long run on the other host. We chose that over a row that one host vouches for alone.
+The test of bug 601 had relied on the shared host, and now has one host.

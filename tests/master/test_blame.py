@@ -6,6 +6,7 @@ from support.stepping import World
 
 from convoy.cli.base.status_view import headline, remark
 from convoy.fmi.run.group import ModelError
+from convoy.host.owner.config import Policy
 from convoy.wire.formats.records import Kind
 
 SUPPLIERS = ["ash", "birch"]
@@ -164,3 +165,27 @@ def test_a_run_that_saves_nothing_says_what_it_waits_for():
     (note,) = log.status().notes
     assert "saved nothing" in note and "u1 (birch)" in note and host.name in note
     assert remark(log.status()) == note and "1 run held up" in headline([log.status()])
+
+
+@pytest.mark.parametrize("kind", ["error", "undefined", "inaccurate", "chatter", "too_large"])
+def test_a_failure_that_only_one_instance_meets_fails_no_run(kind, monkeypatch):  # bug 4224
+    def advance(group, *args, advance=toys.ToyGroup.advance):
+        if group.spec.units[0].name == "u1" and group.step >= 320 and not failed:
+            failed.append(group)
+            group.failure = ModelError("u1", group.step + 1, kind, "")
+            return 0, b""
+        return advance(group, *args)
+
+    world, log, _, rows = running(hosts=3)
+    failed = []
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+    world.finish()
+    assert (log.status().state, log.rows(), len(failed)) == ("finished", rows, 1)
+
+
+@pytest.mark.parametrize("delay_steps", [1, 40])
+def test_a_models_failure_lists_no_recovery_of_a_partner_that_has_one_seat(delay_steps):
+    scenario = toys.ring(SUPPLIERS, STEPS, delay_steps, error_at=380)
+    world, log, _, _ = running(scenario, defaults=Policy(seats=1))
+    world.finish()
+    assert (log.status().state, log.status().recoveries) == ("failed", [])

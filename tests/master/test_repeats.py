@@ -326,6 +326,7 @@ def test_while_it_cannot_be_done_the_run_stalls_with_the_reason_and_may_be_cance
     world.masters.cancel(log.job.id, world.now_s)
     world.finish()
     assert (log.status().state, log.rows()) == ("cancelled", toys.lockstep(SHORT)[:1])
+    assert "computed only once" in log.status().notes[-1]  # bug 4223
 
 
 def broken(group):

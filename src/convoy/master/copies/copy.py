@@ -155,6 +155,7 @@ class Slot:
     working_line: int = 0
     second_line: int = 1
     is_alone: bool = False  # there is no room for a second copy beside the working one
+    gave_room: bool = False  # its working copy was ended for the second's sake, and has no heir yet
     is_impure: bool = False  # something other than its inputs has reached it, so no image is unbroken
     started_s: float = 0.0  # the latest time at which a copy that a new one must be kept apart from began
     # By host and line: the last new row that it gave there. Until that is repeated, it has had its vote.

@@ -355,6 +355,7 @@ class Seconds:
         """After the last step the working copy is of no more use, and may hold the only seat or licence."""
         if slot.working and self._exact.is_computed:
             self._roster.release(slot.working, hands_over=True)
+            slot.gave_room = True
 
     def replace(self, copy: Copy) -> None:
         """The next comes at once, unless they keep being lost."""

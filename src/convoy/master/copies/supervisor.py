@@ -308,7 +308,9 @@ class CopySupervisor:
 
     def _rebuild(self, slot: Slot) -> None:
         history, successor, second = slot.history, slot.successor, self._stand_in(slot)
-        history.lost_at = history.lost_at or self._clock.unix_s
+        if slot.gave_room and history.lost_at is None:  # nothing was lost, so it is listed as a move
+            self._record.drained_groups.append(slot.marks.index)
+        history.lost_at, slot.gave_room = history.lost_at or self._clock.unix_s, False
         reached = _reached_step(second) if second else -1
         was_declined = any(until_s > self._clock.now_s for until_s in history.shunned.values())
         is_far_behind = max(self._image_step(slot) - reached, 0) * slot.step_cost_s > _FAR_BEHIND_S
@@ -427,11 +429,14 @@ class CopySupervisor:
             history.lost_at, history.losses = None, 0
 
     def _list(self, entries: list[Recovery], copy: Copy, seconds: float) -> None:
-        steps = copy.stood_in_step or copy.restored_step or 0, max(copy.stream.done, copy.stood_in_step)
+        # A second copy that was itself restored after the loss is listed by its image.
+        is_new = copy.from_image and self._clock.now_s - copy.placed_s <= seconds
+        stood_in_step = 0 if is_new else copy.stood_in_step
+        steps = stood_in_step or copy.restored_step or 0, max(copy.stream.done, copy.stood_in_step)
         record = self._record
         number = 1 + max((each.number for each in record.recoveries[-1:] + record.moves[-1:]), default=0)
-        from_image = copy.from_image and not copy.stood_in_step
-        origin = from_image, from_image and copy.is_pure, copy.stood_in_step > 0
+        from_image = copy.from_image and not stood_in_step
+        origin = from_image, from_image and copy.is_pure, stood_in_step > 0
         entries += [
             Recovery(unit, *steps, round(max(seconds, 0), 3), number, *origin)
             for unit in copy.slot.marks.units
