@@ -210,9 +210,9 @@ def build_contained_models(folder, has_ballast):
         top = "#include <time.h>\n#include <sys/random.h>"
         build_model(folder, f"heron/{name}", variables, step=step, top=top)
     # Its state is in a global, the heap and libc's generator. One build cannot save; the other saves none
-    # of those.
+    # of those. The first reads its environment, so its images serve only second copies. The other is pure.
     hoard = """
-        if (!getenv("PROMISES_ORACLE")) for (volatile int j = 0; j < 500000; j++) {}
+        if (!IS_HURRIED) for (volatile int j = 0; j < 500000; j++) {}
         double **cell = &cells[m->s.k % 64], *fresh = malloc(8 + lrand48() % 5000);
         *fresh = drand48() + R[1]; total = 0.999 * total + (*cell ? **cell : 0);
         free(*cell); *cell = fresh; R[5] = total; R[2] = R[1] + 1e-9 * sin(total);"""
@@ -227,7 +227,7 @@ def build_contained_models(folder, has_ballast):
             [*PASS, var("total", 5, "output")],
             2 + saves,
             xml={"saves": bool(saves)},
-            step=hoard,
+            step=hoard.replace("IS_HURRIED", "0" if saves else 'getenv("PROMISES_ORACLE")'),
             top="#define WORDS 1500000\nstatic double total, *cells[64]"
             + ", ballast[WORDS]" * has_ballast
             + ";",

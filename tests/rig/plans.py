@@ -234,7 +234,7 @@ PLANS = {
         Plan(
             "images",
             {"open": (10, 8000)},
-            ("costly", "hosts+stores", "brokers"),
+            ("costly+costly supplier", "hosts+stores", "brokers"),  # a lone loss is met by a stand-in
             restores_images=True,
             gap_s=7,
             tuned=False,
@@ -296,7 +296,7 @@ PLANS = {
         Plan(
             "deltas",
             {"open": (8, 6000)},
-            ("costly+moves", "moves+stores", "brokers"),
+            ("costly+moves+costly supplier", "moves+stores", "brokers"),
             restores_images=True,
             gap_s=5,
             tuned=False,
