@@ -130,7 +130,7 @@ def test_old_batches_are_not_recovered_without_the_folder_that_has_their_deletio
     archives = {"archive": Place(at=str(stored / "archive")).open()}  # bug 4242
     assert len(sources.gather([], archives).archived) == 3
     (real := Shelf(archives["archive"], writer_of(stored))).init()
-    real.add_tombstones([facts["batches"]["whole"]])
+    real.add_marks([facts["batches"]["whole"]])
     if adopts:
         real.inherit()
     with pytest.raises(Refused, match=f"--cluster {real.cluster}"):

@@ -3,9 +3,19 @@
 import pytest
 from sim.archive.world import ArchivingCluster
 from support import toys
-from support.archives import archived, await_archiving, damage, expire_rows, has_traces, trouble
+from support.archives import (
+    DAY_S,
+    archived,
+    await_archiving,
+    damage,
+    expire_rows,
+    has_traces,
+    judge_by_the_files,
+    trouble,
+)
 from support.bucket import serving
 from support.front import CUSTOMER, OPERATOR, batch_of, ring
+from support.recovery import Recovered, backups
 from support.restores import cut, reboot
 
 from convoy.broker.archive import contents, pruning
@@ -59,7 +69,10 @@ def test_a_clone_removes_nothing_and_its_tombstones_are_named_but_not_believed()
     clone, before = cluster.clone(), cluster.stores[0].files()
     clone.demand(rq.Delete(batch := batch_of(runs)))
     clone.run(30)
-    assert cluster.prune() == [pruning.Pruned(unknown=[f"deleted/{batch}"])]
+    [refused] = cluster.prune()
+    assert refused.unknown == [f"deleted/{batch}"] and "nothing was removed" in refused.error
+    cluster.remove_by_hand(*refused.unknown)
+    assert cluster.prune() == [pruning.Pruned()]
     reboot(cluster, cluster.live())
     cluster.run(30)
     assert cluster.stores[0].files() == before and cluster.rows(runs[0]) == ROWS
@@ -98,10 +111,11 @@ def test_prune_leaves_files_that_it_does_not_know_and_a_batch_that_only_seems_de
     broker = cluster["b1"].broker.cluster
     broker.tasks.spawn(broker.directory_log.propose(Deleted(seeming, None, is_inferred=True)))
     cluster.demand(rq.Delete(gone))
-    strange = {f"cluster-ours/{gone}/notes.txt": b"mine", "cluster-ours/b0123456789/rows.zip": b""}
+    strange = {f"cluster-ours/{gone}/notes.txt": b"mine", "cluster-ours/deleted/.DS_Store": b""}
     store.objects |= strange | {f"cluster-ours/{gone}/1234.draft": b""}
-    left = store.of(seeming) | strange
-    assert cluster.prune()[0].unknown == ["b0123456789"] and store.files() == left
+    left = store.of(seeming) | {f"cluster-ours/{gone}/notes.txt": b"mine"}
+    assert cluster.prune()[0].deleted == [gone] and store.files() == left
+    assert store.objects.items() >= strange.items()
 
 
 @pytest.mark.parametrize("fault", ["down", "unmounted", "stops"])
@@ -129,30 +143,30 @@ def test_a_prune_that_could_not_finish_says_so_and_the_next_one_does(fault):  # 
 def test_a_listing_that_answers_200_with_an_error_never_reads_as_empty(spoils):  # bug 4061
     batches, file = ["b0000000001", "b0000000002"], f"rows-{'0' * 64}.zip"
     kept = {"cluster-a/readme.txt": b"1", "cluster-a/deleted/b0000000001": b"", "owner/given-to-a": b""}
-    answer = admin.Archives("a", [], batches, batches)
+    answer = admin.Archives("a", [], batches, batches, [])
     with serving(page_keys=2) as server:
         server.objects = kept | {f"cluster-a/{batches[0]}/{file}": b"", f"{batches[1]}/{file}": b""}
         place = Place(at="s3://bucket", endpoint=server.endpoint, access_key_id="a", secret_access_key="b")
         shelf, server.spoils = Shelf(place.open(), "a"), spoils
         with pytest.raises(OSError, match="its listing of"):
             contents.read([shelf])
-        assert "its listing of" in pruning.prune(shelf, lambda: answer).error
+        assert "its listing of" in pruning.prune([shelf], lambda: answer)[0].error
         server.spoils = lambda query: False
-        assert not pruning.prune(shelf, lambda: answer).error and server.objects == kept
+        assert not pruning.prune([shelf], lambda: answer)[0].error and server.objects == kept
 
 
 def test_an_old_folder_that_lists_no_file_is_reported_and_stops_nothing():
     """SeaweedFS keeps the folder of a pruned batch, and that looks just like a listing that failed."""
     batch, key = "b0000000001", f"b0000000001/rows-{'0' * 64}.zip"
-    answer = admin.Archives("a", [], [batch], [batch])
+    answer = admin.Archives("a", [], [batch], [batch], [])
     with serving() as server:
         server.objects = {"cluster-a/readme.txt": b"1", "owner/given-to-a": b"", key: b""}
         place = Place(at="s3://bucket", endpoint=server.endpoint, access_key_id="a", secret_access_key="b")
         shelf, server.spoils = Shelf(place.open(), "a"), lambda query: query.get("prefix") == f"{batch}/"
         assert contents.read([shelf]).unreadable == [batch]
-        assert pruning.prune(shelf, lambda: answer) == pruning.Pruned(unsure=[batch])
+        assert pruning.prune([shelf], lambda: answer)[0] == pruning.Pruned(unsure=[batch])
         server.spoils = lambda query: False
-        assert pruning.prune(shelf, lambda: answer).deleted == [batch] and key not in server.objects
+        assert pruning.prune([shelf], lambda: answer)[0].deleted == [batch] and key not in server.objects
 
 
 def test_a_deletion_does_not_wait_for_an_unanswered_read_back(monkeypatch):  # bug 3590
@@ -207,3 +221,78 @@ def test_with_no_directory_an_archive_gives_owners_figures_and_what_is_lost_and_
     cluster.stores[1].objects = {}
     with pytest.raises(OSError, match="no folder for this cluster"):
         contents.read(shelves)
+
+
+def put_back_in_time(newer, days=1 / DAY_S, rows_days=None):
+    """`newer` acts on a batch. Brokers that never heard of that then let it expire, and delete another."""
+    cluster = ArchivingCluster(archives=2)
+    runs, other = archived(cluster, [ring()]), archived(cluster, [ring()])
+    cluster.run(5)
+    earlier = cluster.clone()
+    newer(cluster, batch_of(runs))
+    cluster.run(5)
+    earlier.demand(rq.Delete(batch_of(other)))
+    judge_by_the_files(earlier)
+    earlier.demand(admin.SetRetention(days, rows_days), who=OPERATOR)
+    earlier.until(lambda: any(name.startswith(batch_of(runs)) for name in tombstones(earlier)), 200)
+    earlier.run(5)
+    return earlier, runs[0]
+
+
+def tombstones(cluster):
+    return cluster["b1"].broker.cluster.directory.tombstones
+
+
+def keep(cluster, batch):
+    cluster.demand(rq.Keep(batch))
+
+
+def keep_again(cluster, batch):
+    for off in False, True, False:
+        cluster.demand(rq.Keep(batch, off=off))
+
+
+def archive_another(cluster, _):
+    archived(cluster, [ring()])
+
+
+@pytest.mark.parametrize("newer", [keep, keep_again, archive_another])
+@pytest.mark.parametrize("in_both", [True, False])
+def test_brokers_that_are_older_than_any_archive_prune_nothing(newer, in_both):  # bug 4244
+    cluster, _ = put_back_in_time(newer)
+    for path in () if in_both else cluster.prune(dry_run=True)[0].unknown:
+        cluster.remove_by_hand(path, cluster.stores[:1])
+    before, (first, second) = [dict(store.objects) for store in cluster.stores], cluster.prune()
+    assert [store.objects for store in cluster.stores] == before
+    assert second.unknown and bool(first.unknown) == in_both and first.error and second.error
+
+
+@pytest.mark.parametrize("periods", [(1 / DAY_S, None), (1, 1 / DAY_S)])
+@pytest.mark.parametrize("has_stores", [True, False])
+def test_a_recovery_brings_back_what_expired_as_its_keep_was_forgotten(periods, has_stores):  # bug 4244
+    cluster, run = put_back_in_time(keep, *periods)
+    cluster.prune()
+    new = Recovered(cluster, backups(cluster) if has_stores else [])
+    [batch] = new.demand(rq.GetBatches()).batches
+    assert batch.kept and new.rows(run) == ROWS and new.prune() == [pruning.Pruned()] * 2
+
+
+@pytest.mark.parametrize("lifts", [True, False])
+def test_a_keep_that_has_ended_stops_no_prune_and_no_deletion_in_a_recovery(lifts):
+    cluster = ArchivingCluster()
+    keep(cluster, batch := batch_of(archived(cluster, [ring()])))
+    cluster.run(5)
+    if lifts:
+        cluster.demand(rq.Keep(batch, off=True))
+        cluster.demand(admin.SetRetention(1 / DAY_S), who=OPERATOR)
+    else:
+        cluster.demand(rq.Delete(batch))
+    cluster.until(cluster.shelves()[0].tombstones, 200)
+    assert not Recovered(cluster, []).status() and cluster.prune()[0].deleted == [batch]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 4246: a change of the retention leaves no mark in the archive")
+def test_brokers_that_have_forgotten_only_a_longer_retention_prune_nothing():
+    cluster, run = put_back_in_time(lambda real, _: real.demand(admin.SetRetention(365), who=OPERATOR))
+    cluster.prune()
+    assert all(has_traces(store, run) for store in cluster.stores)

@@ -36,7 +36,6 @@ class Archiving(Operations):
         self.begin(ArchivingCluster(random.getrandbits(64), count, 3, witness, archives=archives))
         self.scenarios, self.dropped = {}, set()  # by run; the runs that were seen to have left the disks
         self.may_expire = set()  # batches that were not kept under a retention of rows
-        self.forged = set()  # batches that a clone has deleted
         acts = [self.suffer] * 2 + [self.delete_runs, self.expire, self.spoil_files, self.unmount]
         self.acts = random.choices([*acts, self.empty_a_disk, self.run_a_clone, self.share_the_place], k=4)
         self.note(f"{count} brokers, witness {witness}, {archives} archives, {self.limits}")
@@ -85,7 +84,8 @@ class Archiving(Operations):
     def prune(self, may_stop=False):
         for store in self.cluster.stores:
             store.removals_left = self.random.choice([0, 1, 3, None]) if may_stop else None
-        self.note(self.cluster.prune(lambda: self.insist(admin.GetArchives())))
+        self.note(outcomes := self.cluster.prune(lambda: self.insist(admin.GetArchives())))
+        return {path for each in outcomes for path in each.unknown}
 
     def trouble(self):
         """Faults of the archives and the brokers, and prunes that break off, at any stage of the work."""
@@ -170,7 +170,8 @@ class Archiving(Operations):
         clone.run(self.random.uniform(0, 8))
         clone.demand(rq.Delete(batch))
         clone.run(10)
-        self.forged.add(batch)
+        for path in self.prune():  # which refuses, until its operator has done as it says
+            self.cluster.remove_by_hand(path)
 
     def share_the_place(self):
         """Another cluster archives, deletes and prunes in the same archives."""
@@ -206,7 +207,7 @@ class Archiving(Operations):
         self.wait(self.are_whole, "whole archives")
         self.wait(have_tombstones, "a tombstone for each deletion")
         self.wait(is_calm, "calm")
-        self.prune()
+        require(not (unknown := self.prune()), f"prune refuses in vain, for {unknown}")
         require((rowless := self.rowless()) <= self.may_expire, f"the rows of {rowless} have expired")
         self.check_answers(rowless)
         self.check_files(rowless)
@@ -237,8 +238,8 @@ class Archiving(Operations):
                 require(not any("/rows-" in key for key in store.of(batch)), f"{batch} has kept its rows")
             found = contents.read([shelf]).batches
             runs = {status.id for batch in found.values() for status in batch.statuses.values()}
-            owed = {run for run in self.finished if batch_of([run]) not in self.forged}
-            require(owed <= runs <= {*self.finished}, f"the files alone give {runs}, and not {owed}")
+            owed = {*self.finished}
+            require(runs == owed, f"the files alone give {runs}, and not {owed}")
             for batch, each in found.items():
                 require(
                     not each.lost and each.seal.has_rows == (batch not in rowless), f"{batch}: {each.seal}"

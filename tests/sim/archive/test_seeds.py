@@ -23,13 +23,13 @@ def prune_by(believe):
     """With other tombstones than the cluster's."""
     prune = pruning.prune
 
-    def planted(shelf, ask):
+    def planted(shelves, ask):
         def mislead():
             answer = ask()
-            answer.tombstones = believe(shelf, answer.tombstones)
+            answer.tombstones = believe(shelves[0], answer.tombstones)
             return answer
 
-        return prune(shelf, mislead)
+        return prune(shelves, mislead)
 
     return planted
 

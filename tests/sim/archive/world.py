@@ -49,7 +49,9 @@ class FakeStore:
     def files(self):
         """Those of batches."""
         return {
-            key: data for key, data in self.objects.items() if "/readme" not in key and "/deleted/" not in key
+            key: data
+            for key, data in self.objects.items()
+            if "/readme" not in key and "/deleted/" not in key and "/kept/" not in key
         }
 
     def of(self, batch):
@@ -137,7 +139,13 @@ class ArchivingCluster(Cluster):
 
     def prune(self, ask=None, **options):
         ask = ask or (lambda: self.demand(admin.GetArchives(), who=OPERATOR))
-        return [pruning.prune(shelf, ask, **options) for shelf in self.shelves()]
+        return pruning.prune(self.shelves(), ask, **options)
+
+    def remove_by_hand(self, path, stores=None):
+        """A file or folder that `prune` has named."""
+        for store in stores or self.stores:
+            for key in [key for key in store.objects if f"{key}/".startswith(f"cluster-{self.id}/{path}/")]:
+                del store.objects[key]
 
     def restore(self, backups):
         reboot(self, list(backups), {name: disk.copy() for name, disk in backups.items()})

@@ -80,7 +80,13 @@ class OperatorRequests:
         if not archive.places and any(beat.has_archive for beat in self._cluster.peers.beats.values()):
             raise Unavailable(NO_ARCHIVE)
         places = [to_builtins(place.without_keys()) for place in archive.places]
-        return admin.Archives(archive.stores.cluster, places, [*directory.batches], [*directory.tombstones])
+        return admin.Archives(
+            archive.stores.cluster,
+            places,
+            [*directory.batches],
+            [*directory.tombstones],
+            [*directory.keep_marks],
+        )
 
     def is_served_in_doubt(self, request: admin.AnyRequest) -> bool:
         """The rest waits: these brokers may be restored, and have forgotten the caller's revocation."""

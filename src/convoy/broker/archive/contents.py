@@ -12,7 +12,7 @@ from convoy.broker.archive import files
 from convoy.broker.archive.files import Index, Key, Part
 from convoy.broker.archive.shelf import Shelf
 from convoy.broker.directory import batches
-from convoy.broker.directory.batches import Batch, Details, Slot, rows_tombstone
+from convoy.broker.directory.batches import Batch, Details, Slot, rows_tombstone, split_keep_mark
 from convoy.broker.directory.entries import Archived
 from convoy.wire.messages.status import RunStatus
 
@@ -34,6 +34,7 @@ class Contents:
 
     batches: dict[str, Found] = field(default_factory=dict)  # oldest first
     tombstones: set[str] = field(default_factory=set)  # also of batches that never reached the archive
+    kept: set[str] = field(default_factory=set)  # batches whose newest mark begins a `keep`
     unreadable: list[str] = field(default_factory=list)  # batches with a folder, but no intact index
     unclaimed: set[str] = field(default_factory=set)  # of `batches`: the archives do not say whose they are
 
@@ -48,16 +49,22 @@ def read(shelves: Sequence[Shelf]) -> Contents:
     own: dict[str, set[str]] = {}
     old: dict[str, set[str]] = {}
     heirs: set[str] = set()
+    marks: set[str] = set()
     for shelf in shelves:
         if not (old_batches := shelf.old_batches()):
             shelf.require_init()
-        listings, tombstones = shelf.inventory()
-        contents.tombstones |= tombstones
+        listings, own_marks = shelf.inventory()
+        marks |= own_marks
         heirs |= shelf.heirs()
         for batch, listing in listings.items():
             own.setdefault(batch, set()).update(listing)
         for batch in old_batches:
             old.setdefault(batch, set()).update(shelf.old_listing(batch))
+    last_changes = dict(sorted(filter(None, map(split_keep_mark, marks))))
+    contents.kept = {batch for batch, change in last_changes.items() if change % 2}
+    # Brokers end a keep before they delete its batch. So these are by brokers that had forgotten the keep.
+    void = contents.kept | set(map(rows_tombstone, contents.kept))
+    contents.tombstones = {mark for mark in marks - void if not split_keep_mark(mark)}
     found = []
     for batch in sorted((own.keys() | old.keys()) - contents.tombstones):
         listing = own.get(batch, set()) | old.get(batch, set())

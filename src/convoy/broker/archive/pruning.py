@@ -2,17 +2,22 @@
 
 It goes by the running cluster's directory, and never by a tombstone, which a clone of the brokers may have
 written. It removes whole batches or all their rows, so no file that it removes can be needed for another run.
+
+Brokers that were put back in time may have forgotten a `keep`. So if any archive holds a batch or a mark
+that the cluster does not know, nothing is removed from any of them.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 from convoy.broker.archive import files
-from convoy.broker.archive.shelf import Shelf
-from convoy.broker.directory.batches import rows_tombstone
+from convoy.broker.archive.shelf import Shelf, path_of
+from convoy.broker.directory.batches import rows_tombstone, split, split_keep_mark
 from convoy.wire.messages.admin import Archives
 
 _PARTS_OF_ROWS = "rows", "exchange"
+_REFUSAL = "nothing was removed, as an archive holds what these brokers do not know"
 
 
 @dataclass
@@ -25,31 +30,54 @@ class Pruned:
     not_adopted: list[str] = field(
         default_factory=list
     )  # due, but of an older release, and not ours to prune
-    unknown: list[str] = field(default_factory=list)  # batches and tombstones that the cluster did not write
+    unknown: list[str] = field(default_factory=list)  # paths of batches and marks that the cluster lacks
     unsure: list[str] = field(default_factory=list)  # due, with an old folder that listed no file
     error: str | None = None  # why there may be more to remove
 
 
-def prune(shelf: Shelf, ask: Callable[[], Archives], dry_run: bool = False) -> Pruned:
+def prune(shelves: Sequence[Shelf], ask: Callable[[], Archives], dry_run: bool = False) -> list[Pruned]:
     """`ask` gives the cluster's present word. Stopping at any point leaves the rest for the next time."""
-    pruned = Pruned()
+    outcomes, listed = [Pruned() for _ in shelves], []
+    for shelf, pruned in zip(shelves, outcomes, strict=True):
+        with _noting_failure(pruned):
+            shelf.require_init()
+            listed.append((shelf, pruned, *shelf.inventory()))
+    answer = ask()  # after the listings, so that it knows of all in them
+    for shelf, pruned, own, marks in listed:
+        assert answer.cluster == shelf.cluster
+        pruned.unknown = _unknown(own, marks, answer)
+    is_refused = any(each.unknown for each in outcomes)
+    for shelf, pruned, own, _ in listed:
+        if is_refused:
+            pruned.error = _REFUSAL
+        else:
+            with _noting_failure(pruned):
+                _prune(shelf, own, set(answer.tombstones), dry_run, pruned)
+    return outcomes
+
+
+@contextmanager
+def _noting_failure(pruned: Pruned) -> Iterator[None]:
     try:
-        _prune(shelf, ask, dry_run, pruned)
+        yield
     except OSError as error:
         pruned.error = error.strerror or str(error)
-    return pruned
 
 
-def _prune(shelf: Shelf, ask: Callable[[], Archives], dry_run: bool, pruned: Pruned) -> None:
-    shelf.require_init()
-    own, written = shelf.inventory()
-    answer = ask()  # after the listings, so that it knows of all in them
-    assert answer.cluster == shelf.cluster
-    due, old = set(answer.tombstones), set(shelf.old_batches())
-    is_heir = shelf.heirs() == {shelf.cluster}
-    pruned.unknown = sorted(own.keys() - set(answer.batches)) + [
-        f"deleted/{t}" for t in sorted(written - due)
-    ]
+def _unknown(own: Iterable[str], marks: set[str], answer: Archives) -> list[str]:
+    """The paths of what brokers have written, and these brokers do not remember."""
+    due = set(answer.tombstones)
+    # A tombstone of a run or of rows says nothing new once its whole batch is deleted.
+    news = (
+        mark
+        for mark in marks.difference(due, answer.keep_marks)
+        if split_keep_mark(mark) or ((batch := split(mark.removesuffix(".rows"))[0]) and batch not in due)
+    )
+    return sorted([*set(own).difference(answer.batches), *map(path_of, news)])
+
+
+def _prune(shelf: Shelf, own: dict[str, set[str]], due: set[str], dry_run: bool, pruned: Pruned) -> None:
+    old, is_heir = set(shelf.old_batches()), shelf.heirs() == {shelf.cluster}
     for batch in sorted(own.keys() | old):
         if not ((is_deleted := batch in due) or rows_tombstone(batch) in due):
             continue

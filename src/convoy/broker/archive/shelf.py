@@ -3,6 +3,7 @@
     cluster-ID/readme.txt              written by `convoy archive init`; nothing is added without it
     cluster-ID/BATCH/PART-SHA256.*     see `files`
     cluster-ID/deleted/TOMBSTONE       an empty file
+    cluster-ID/kept/BATCH.keep-N       an empty file: see `batches.keep_mark`. Both kinds are called marks
     BATCH/PART-SHA256.*                as releases up to 0.6.0 wrote them, for whichever cluster
     owner/given-to-ID                  an empty file: those older batches are this cluster's to prune
 
@@ -19,7 +20,7 @@ from convoy.broker.directory import batches
 from convoy.objects.store import Store
 
 _PREFIX = "cluster-"
-_README, _TOMBSTONES = "readme.txt", "deleted"
+_README, _TOMBSTONES, _KEEPS = "readme.txt", "deleted", "kept"
 _OLD_OWNER, _GIVEN = "owner", "given-to-"
 _README_TEXT = "One Convoy cluster's results. Its brokers write here only while this file exists.\n{}\n"
 
@@ -41,6 +42,11 @@ def _cut_short(folder: str) -> OSError:
 def clusters_in(store: Store) -> list[str]:
     """The ids of those that have a folder."""
     return sorted(name.removeprefix(_PREFIX) for name in store.folders() if name.startswith(_PREFIX))
+
+
+def path_of(mark: str) -> str:
+    """Within a cluster's folder."""
+    return f"{_KEEPS if batches.split_keep_mark(mark) else _TOMBSTONES}/{mark}"
 
 
 def _is_batch(name: str) -> bool:
@@ -95,19 +101,24 @@ class Shelf:
         """Likewise."""
         return self._names(f"{self.folder}/{_TOMBSTONES}")
 
+    def marks(self) -> set[str]:
+        """The tombstones and the marks of keeps. Likewise."""
+        return self.tombstones() | self._names(f"{self.folder}/{_KEEPS}")
+
     def inventory(self) -> tuple[dict[str, set[str]], set[str]]:
-        """The files of each batch, and the tombstones, from one whole listing of the cluster's folder."""
+        """The files of each batch, and the marks, from one whole listing of the cluster's folder."""
         names, found = self._names(self.folder), dict[str, set[str]]()
         if _README not in names and self._is_initialised():
             raise _cut_short(self.folder)
         for folder, _, file in (name.partition("/") for name in names):
             found.setdefault(folder, set()).add(file)
-        return {name: own for name, own in found.items() if _is_batch(name)}, found.get(_TOMBSTONES, set())
+        marks = found.get(_TOMBSTONES, set()) | {*filter(batches.split_keep_mark, found.get(_KEEPS, ()))}
+        return {name: own for name, own in found.items() if _is_batch(name)}, marks
 
-    def add_tombstones(self, tombstones: Iterable[str]) -> None:
+    def add_marks(self, marks: Iterable[str]) -> None:
         self.require_init()
-        for each in tombstones:
-            self.store.put(f"{self.folder}/{_TOMBSTONES}/{each}", b"")
+        for each in marks:
+            self.store.put(f"{self.folder}/{path_of(each)}", b"")
 
     def remove(self, batch: str, own: list[str], old: list[str]) -> None:
         """For `pruning` alone."""

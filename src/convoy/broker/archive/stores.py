@@ -147,11 +147,11 @@ class Stores:
     async def listing(self, name: str, batch: str) -> set[str]:
         return await self._call(name, lambda shelf: shelf.listing(batch))
 
-    async def tombstones(self, name: str) -> set[str]:
-        return await self._call(name, Shelf.tombstones)
+    async def marks(self, name: str) -> set[str]:
+        return await self._call(name, Shelf.marks)
 
-    async def add_tombstones(self, name: str, tombstones: Sequence[str]) -> None:
-        await self._write(name, lambda shelf: shelf.add_tombstones(tombstones))
+    async def add_marks(self, name: str, marks: Sequence[str]) -> None:
+        await self._write(name, lambda shelf: shelf.add_marks(marks))
 
     async def survey(self) -> None:
         """Call it every SURVEY_S. An archive that hangs is waited for once, and not at every call."""

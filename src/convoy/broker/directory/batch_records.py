@@ -59,6 +59,8 @@ class BatchRecords:
         self.retention_days: float | None = None
         self.rows_days: float | None = None
         self.kept: dict[str, Act] = {}  # by batch
+        self.keep_marks: set[str] = set()  # one for each change of that, as the archives name it
+        self._keep_changes: dict[str, int] = {}  # how many there were, by batch
         self.seals: dict[str, Archived] = {}  # of the archived batches
         self.tombstones: set[str] = set()  # what is deleted or expired, as the archives name it
         self.is_retention_suspended = False
@@ -194,7 +196,7 @@ class BatchRecords:
             if batch.continues:
                 self.successors[batch.continues] = batches.run_id(batch.id, 0)
                 if act := self.kept.get(batches.split(batch.continues)[0]):
-                    self.kept[batch.id] = act
+                    self._keep(batch.id, act)
             if batch.later:
                 self.backlogs[batch.id] = Backlog(batch)
         else:
@@ -236,7 +238,7 @@ class BatchRecords:
             self._by_key.setdefault((batch.customer, batch.key), batch.id)
             self._taken_in.add(batch.id)
             if entry.kept:
-                self.kept[batch.id] = entry.kept
+                self._keep(batch.id, entry.kept)
 
     def _delete(self, entry: Deleted) -> None:
         if (batch := self.batches.get(entry.batch)) is None:
@@ -270,9 +272,20 @@ class BatchRecords:
             self.backlogs.pop(batch.id, None)
             self.pauses.pop(batch.id, None)
             if not self._seemingly_deleted(batch.id):
-                self.kept.pop(batch.id, None)
+                self._keep(batch.id, None)
             self.seals.pop(batch.id, None)
             self.running_time.forget(batch.id)
+
+    def _keep(self, batch: str, act: Act | None) -> None:
+        """Begins a batch's keep, or with None ends it. A repeat changes nothing."""
+        if (act is not None) == (batch in self.kept):
+            return
+        if act:
+            self.kept[batch] = act
+        else:
+            del self.kept[batch]
+        self._keep_changes[batch] = change = self._keep_changes.get(batch, 0) + 1
+        self.keep_marks.add(batches.keep_mark(batch, change))
 
     def _spares(self, batch: str, days: float | None, setting: float | None) -> bool:
         """Whether an entry is void that a retention of so many days has brought about."""

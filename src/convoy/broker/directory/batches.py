@@ -8,6 +8,7 @@ import zstandard
 from msgspec import Raw, Struct, field, structs
 
 _ID = re.compile(r"(b[0-9a-f]{10})(?:-([1-9][0-9]{0,5}))?")
+_KEEP_MARK = re.compile(r"(b[0-9a-f]{10})\.keep-([1-9][0-9]*)")
 
 
 class Slot(Struct, frozen=True, array_like=True):
@@ -131,6 +132,17 @@ def run_id(batch: str, index: int) -> str:
 def rows_tombstone(batch: str) -> str:
     """Names a batch's expired rows in an archive. The tombstone of a deleted run or batch is its id."""
     return f"{batch}.rows"
+
+
+def keep_mark(batch: str, change: int) -> str:
+    """Names a change of a batch's `keep` in an archive. Odd ones begin a keep, and even ones end it."""
+    return f"{batch}.keep-{change}"
+
+
+def split_keep_mark(name: str) -> tuple[str, int] | None:
+    """The reverse of `keep_mark`."""
+    found = _KEEP_MARK.fullmatch(name)
+    return (found[1], int(found[2])) if found else None
 
 
 def split(name: str) -> tuple[str, int | None]:

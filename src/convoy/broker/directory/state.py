@@ -125,10 +125,8 @@ class Directory(BatchRecords):
                 self.shares[entry.company] = entry.share
             case Deleted():
                 self._delete(entry)
-            case Kept() if entry.act and self.fate(entry.batch) == "committed":
-                self.kept.setdefault(entry.batch, entry.act)
             case Kept():
-                self.kept.pop(entry.batch, None)
+                self._keep(entry.batch, entry.act if self.fate(entry.batch) == "committed" else None)
             case Archived():
                 self._seal(entry)
             case TakenIn():

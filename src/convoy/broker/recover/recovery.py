@@ -124,7 +124,7 @@ class Recovery:
 
     def _add_tombstones(self, names: list[str]) -> None:
         for shelf in self._archives if names else ():
-            shelf.add_tombstones(names)
+            shelf.add_marks(names)
 
     def _batch(self, batch: Batch, known: Known) -> list[Effect]:
         deleted = sorted(index for index in known.deletions if index is not None and index < batch.runs)

@@ -14,9 +14,11 @@ from convoy.broker.directory import batches
 from convoy.broker.recover import old_directory
 from convoy.broker.recover.old_directory import History, Known
 from convoy.broker.recover.replicas import Store
+from convoy.broker.upkeep.retention import BY_RETENTION
 from convoy.errors import Refused
 from convoy.objects import store as objects
 from convoy.text import listed
+from convoy.wire.messages.requests import Act
 
 EARLY = "0.6.0"
 """In place of a cluster's id: the batches that releases up to that one archived, in no cluster's folder."""
@@ -129,7 +131,11 @@ def _upgraded_owners(shelves: Sequence[Shelf], writers: Sequence[str]) -> set[st
 def _take(held: Contents, sources: Sources) -> None:
     for name, found in held.batches.items():
         sources.archived.setdefault(name, []).append(found)
-        sources.known.setdefault(name, Known()).offer(found.batch)
+        (known := sources.known.setdefault(name, Known())).offer(found.batch)
+        if name in held.kept:
+            known.kept = known.kept or Act("somebody", found.batch.submitted_at)
+            if (act := known.deletions.get(None)) and act.by == BY_RETENTION:
+                del known.deletions[None]  # by brokers that had forgotten the keep
     for batch, index in map(batches.split, sorted(held.tombstones)):
         if batch:  # or else it is for expired rows, and has decided which index was found
             sources.known.setdefault(batch, Known()).deletions.setdefault(index, None)

@@ -18,6 +18,7 @@ from convoy.wire.messages.requests import Act
 from convoy.wire.messages.status import ENDED
 
 EXPIRE_S = 5.0
+BY_RETENTION = "the retention setting"  # who has deleted a batch that expired. Directories store it
 _LAPS = 100  # at least, in one period of retention
 _LONGEST_LAP_S = 3600.0  # each is an entry of the directory; a change of master loses the one under way
 _READING_S = 1.0  # a broker that takes longer to read its stopwatch has measured nothing
@@ -51,7 +52,7 @@ class Retention:
         for batch in due:
             ended_unix_s = await self.ended_unix_s(batch)
             if self._is_due(batch, directory.retention_days, ended_unix_s):  # which may have changed
-                act = Act("the retention setting", self._cluster.unix_s())
+                act = Act(BY_RETENTION, self._cluster.unix_s())
                 entry = Deleted(batch.id, None, act, self._directory.retention_days)
                 await self._cluster.directory_log.propose(entry)
 

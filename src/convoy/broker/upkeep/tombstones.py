@@ -1,5 +1,7 @@
 """Tells the archives what the directory has deleted or expired, so that no recovery brings it back.
 
+It also marks each change of a `keep`, so that brokers which have forgotten one cannot have its batch pruned.
+
 This is a chore of its own, so a deletion never waits for a batch that is slow to archive.
 """
 
@@ -37,17 +39,18 @@ class Tombstones:
             await self._catch_up(name, readme)
             self.troubles.pop(name, None)
         except Unavailable as error:
-            self.troubles[name] = f"a deletion has no tombstone yet: {error}"
+            self.troubles[name] = f"a deletion has no tombstone yet, or a keep no mark: {error}"
             await self._cluster.tasks.sleep(_REST_S)
         finally:
             self._busy.remove(name)
 
     async def _catch_up(self, name: str, readme: bytes) -> None:
-        wanted, now_s = self._cluster.directory.tombstones, self._cluster.tasks.now_s
-        if wanted and (name not in self._held or now_s > self._held[name][2] + _LISTING_S):
-            self._held[name] = await self._stores.tombstones(name), readme, now_s
+        directory, now_s = self._cluster.directory, self._cluster.tasks.now_s
+        wanted = directory.keep_marks, directory.tombstones  # a keep's end must be there before a deletion
+        if any(wanted) and (name not in self._held or now_s > self._held[name][2] + _LISTING_S):
+            self._held[name] = await self._stores.marks(name), readme, now_s
         held = self._held[name][0] if name in self._held else set()
-        lacking = sorted(wanted - held)
+        lacking = [mark for marks in wanted for mark in sorted(marks - held)]
         for first in range(0, len(lacking), _AT_ONCE):
-            await self._stores.add_tombstones(name, some := lacking[first : first + _AT_ONCE])
+            await self._stores.add_marks(name, some := lacking[first : first + _AT_ONCE])
             held.update(some)

@@ -86,7 +86,8 @@ def prune(
             raise Refused(f"nothing was removed, as {config} and the profile are of different clusters")
         return answer
 
-    outcomes = {place.name: pruning.prune(Shelf(place.open(), cluster), ask, dry_run) for place in places}
+    shelves = {place.name: Shelf(place.open(), cluster) for place in places}
+    outcomes = dict(zip(shelves, pruning.prune([*shelves.values()], ask, dry_run), strict=True))
     if as_json:
         print_json({"archives": outcomes})
     for name, pruned in outcomes.items():
@@ -113,9 +114,10 @@ def _explain(name: str, pruned: pruning.Pruned) -> None:
         )
     if pruned.unknown:
         complain(
-            f"{name}: this cluster does not know {listed(pruned.unknown)}. If its brokers were put back to "
-            "an earlier state, these are real, and `convoy broker recover` brings them back. If a copy of "
-            "its brokers wrote them, stop that copy and remove them by hand, or a recovery would believe them"
+            f"{name}: this cluster does not know {listed(pruned.unknown)} in its own folder. If its brokers "
+            "were put back to an earlier state, they may have forgotten a `keep` too: remove nothing, and "
+            "found a new cluster with `convoy broker recover`. If a copy of its brokers wrote these, stop "
+            "that copy, move them out of the archive, and prune again. --json lists them all"
         )
     if pruned.error:
         complain(f"{name}: was not pruned in full: {pruned.error}")

@@ -71,6 +71,7 @@ class Archives(Reply):
     places: list[dict[str, str]]  # as in broker.toml, but without keys
     batches: list[str]  # all that there have been
     tombstones: list[str]  # what is deleted or expired
+    keep_marks: list[str]  # one for each time that a `keep` began or ended
 
 
 class SetShare(Change):
