@@ -20,6 +20,7 @@ from support import fmus
 from support.net import Keys
 from support.waiting import can_restore, find, until
 
+from convoy.fmi.runner import purity
 from convoy.wire.formats import blocks
 from convoy.wire.formats.records import Kind
 from convoy.wire.trust.identity import Identity
@@ -54,11 +55,9 @@ SCENARIO = """
 step = 0.01
 stop = 8
 units.first = {{ model = "ash/marked", parameters = {{ at_step = {at_step} }} }}
-units.second = {{ model = "ash/marked", parameters = {{ at_step = -1 }} }}
 units.label = {{ model = "ash/echo", parameters = {{ String_start = "{published}" }} }}
 connections = [
-    {{ from = "first.y", to = "second.u" }},
-    {{ from = "second.y", to = "first.u" }},
+    {{ from = "first.y", to = "first.u" }},
     {{ from = "label.String_out", to = "label.String_in" }},
 ]
 """
@@ -113,7 +112,8 @@ def network(tmp_path):
 
 def marked_fmu(folder):
     content = fmus.content_of(fmus.build("sources_only", folder, file_name="marked"))
-    source = content["sources/model.c"].decode()
+    # Without `dprintf`, and alone in its group, it is pure. Only then does a run go on from its image.
+    source = content["sources/model.c"].decode().replace("dprintf(", "(void)(")
     content["sources/model.c"] = source.replace("bool resumes =", MARKED_STEP, 1)
     content["resources/quirk"] = "slow"
     content["resources/table.csv"] = MARKERS["resource"]
@@ -237,10 +237,13 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
     for host in hosts.values():  # both, or a move under way would spare the run its recovery
         host.kill()
         host.wait()
+    oldest_step = min(int(file.name.partition("-")[0]) for file in find(inside / "vault", "snapshots/*/*-*"))
     serve(other)
     whole, failing = until(lambda: all(run["ended_at"] for run in status()) and status())
     assert (whole["state"], failing["state"]) == ("finished", "failed")
-    assert any(recovery["from_step"] > 0 and not recovery["stood_in"] for recovery in whole["recoveries"])
+    steps = [each["from_step"] for each in whole["recoveries"] if each["unit"] == "first"]
+    # Either copy may be restored, and then lead.
+    assert steps[-1] >= oldest_step > 0 or purity.hosts_obstacle(), str(whole["recoveries"])
     cloud.convoy("results", "whole", "-o", outside / "whole.csv")
     cloud.convoy(
         "reference", "whole.toml", "--models", as_suppliers(models), "-o", tmp_path / "reference.csv"
