@@ -17,6 +17,7 @@ from support.net import Keys, Recorder, broker, on_uvloop, until
 from support.waiting import find
 
 from convoy.fleet import configs
+from convoy.host.models.offering import REACHES_OUT
 from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
 from convoy.wire.messages import stepping as st
 from convoy.wire.messages.hosting import Offer, Pulse
@@ -120,7 +121,7 @@ async def test_a_host_refuses_what_was_not_published(tmp_path):
         assert type(await liar.step(copy, b"")) is st.Outputs
         liar.send(st.Guess(copy, 1, 2, 100, b""))
         scouted = await liar.heard(st.Scouted, copy=copy)
-        assert (scouted.count, scouted.off) == (0, "not switched on")
+        assert (scouted.count, scouted.off) == (0, REACHES_OUT)
 
 
 @on_uvloop
