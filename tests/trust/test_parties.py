@@ -159,7 +159,7 @@ def test_an_error_is_neutral_and_its_owner_can_look_it_up(night, model, detail):
 
 def test_seats_and_a_customers_share_of_them_hold_until_a_run_ends(night):
     def started(client, run):
-        return wait_for(lambda: (client.run(run).saved_step or 0) > 0)
+        return wait_for(lambda: (client.run(run).reached_step or 0) > 0)
 
     with customer(night, "second") as second, customer(night, "third") as third:
         with pytest.raises(Refused, match="2 instances of ash/seated, but may have only 1"):
@@ -168,8 +168,8 @@ def test_seats_and_a_customers_share_of_them_hold_until_a_run_ends(night):
         over_share = endless(second, "ash/seated")
         started(third, other := endless(third, "ash/seated"))  # it need not wait behind the other's quota
         over_seats = endless(night.client, "ash/seated")
-        step = third.run(other).saved_step
-        wait_for(lambda: third.run(other).saved_step > step + 100)
+        step = third.run(other).reached_step
+        wait_for(lambda: third.run(other).reached_step > step + 100)
         assert second.run(over_share).state == night.client.run(over_seats).state == "queued"
         third.cancel(other)
         started(night.client, over_seats)
