@@ -150,7 +150,7 @@ async def test_no_message_makes_a_host_touch_a_path(tmp_path):
             step = 1
             known = set(find(tmp_path / "host/data/vault", "snapshots/*/*.whole"))
             while set(find(tmp_path / "host/data/vault", "snapshots/*/*.whole")) <= known:
-                liar.send(st.Inputs(copy, 1, step + 1, 1000, b"", step, False))
+                liar.send(st.Inputs(copy, 1, step + 1, 1000, b"", step, False, step))
                 last = step + 1000
                 while step < last:
                     step += (await liar.heard(st.Outputs, copy=copy)).count
