@@ -73,4 +73,14 @@ A reviewer who wrote none of this got wrong rows on real processes. About 8,000 
 | 4226 | That a twin on the working copy's host is a second opinion. | Open. It only keeps saving going, and the second copy still fails the run. The other choice is to save nothing during a replay (bugs 113 and 2284). |
 
 Waiting has a price: with one seat on each of two hosts, a short run's second computation can wait for a long run on the other host. We chose that over a row that one host vouches for alone.
-The test of bug 601 had relied on the shared host, and now has one host.
+
+A second reviewer then broke those fixes, within minutes:
+
+| Bug | Cause | Now |
+| --- | --- | --- |
+| 4320 | A drain's moving copy overdraws the only seat. That looked like a lowered limit, beyond which only the working copy's host can pass its seat on. | The move is ended, and only 20 s of overdraft count as a lowered limit. The ledger has counts and no runs, so it cannot tell the two apart. Giving it the runs would close this by rule. |
+| 4321 | A second copy that had queued on the first one's host, while the other was cut off, never looked again. Our first rewrite of bug 601's test, with one host, passed even with that bug's fix taken out. | It leaves as soon as another host is back. The reviewer's test replaced ours. |
+| 4322 | After a pause, an outvoted host got the second copy again, and agreed with its own old row. | It comes last. |
+
+What is left, in 480 random stories in which one host nearly always errs at one step: 12 saved a wrong row, all with two hosts of which the sound one was out; and 24 failed as "does not repeat itself", all with three hosts and a fault or a pause on top.
+Votes by line cannot tell a faulty host from a faulty model while that host is one of only two. Waiting for the absent host would close the first kind, but then the death of one of two hosts would stall every run, against the second promise.

@@ -143,3 +143,22 @@ def test_a_wrong_reading_in_the_initial_exchange_is_outvoted_though_row_0_is_rig
     log = world.submit(SCENARIO, scouts=False)
     world.finish()
     assert (log.status().state, log.rows()) == ("finished", ROWS) and "taken back" in log.status().notes[0]
+
+
+@pytest.mark.parametrize("drain_at", range(40, 60, 4))
+def test_nor_where_it_is_drained_as_the_run_ends(drain_at):  # bug 4320: the move overdraws the only seat
+    world, scenario = World(), toys.ring(SUPPLIERS, 60)
+    world.supplier("ash")
+    world.supplier("birch", hosts=3, defaults=Policy(seats=1))
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.status().computed_step >= 1)
+    faulty = world.hosts[log.status().units["u1"].host]
+    faulty.make_group = lambda spec: toys.ToyGroup(spec, faulty.files, lambda what, step: step == 20)
+    for worker in faulty.workers:
+        worker.stepper.group.flaw = lambda what, step: step == 20
+    for host in world.hosts.values():
+        host.successor_delay_s = 3.0
+    world.until(lambda: log.status().computed_step >= drain_at)
+    faulty.agent.draining = True
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))

@@ -801,19 +801,27 @@ def test_a_worker_that_is_killed_again_and_again_keeps_no_other_seat():  # bug 6
 @pytest.mark.parametrize("in_second", [False, True])
 @pytest.mark.parametrize("cut_s", [1.0, 4.5, 6.0, 7.3, 9.0, 12.0, 19.0, 23.0, 30.0])
 def test_a_host_that_was_cut_off_keeps_its_own_seat_for_the_run_that_had_it(cut_s, in_second):  # bug 601
-    world, scenario = limited({}, SEAT, birch_hosts=1), toys.ring(["birch", "cedar"], 100)
+    world, scenario = limited({}, SEAT, birch_hosts=2), toys.ring(["birch", "cedar"], 100)
     long = toys.ring(["birch", "cedar"], 100_000)
     first = world.submit(scenario, scouts=False)
     world.until(lambda: first.status().computed_step > 0)
-    host, later = world.hosts[first.status().units["u0"].host], world.submit(long, scouts=False)
+    host = world.hosts[first.status().units["u0"].host]
     if in_second:
+        host = world.hosts["birch-2" if host.name == "birch-1" else "birch-1"]
         world.until(lambda: any(hosted.place.second for hosted in host.agent.copies.values()))
-    else:
+    other = world.submit(long, scouts=False)
+    later = world.submit(long, scouts=False)
+    if not in_second:
         world.run(1)
     host.cut = True
     host.hang_up()
     world.run(cut_s)
     host.cut = False
+    if not in_second:  # its second copy needs the other host
+        world.until(lambda: first.status().computed_step == 100, limit_s=40)
+        world.until(
+            lambda: world.masters.cancel(other.job.id, world.now_s) or other.status().state == "cancelled"
+        )
     world.until(lambda: first.status().state == "finished", limit_s=40)
     assert first.rows() == toys.lockstep(scenario)
     world.until(lambda: later.status().state == "running", limit_s=10)

@@ -21,6 +21,7 @@ from convoy.broker.runs.run_log import OneLog
 from convoy.broker.runs.status import outline
 from convoy.broker.runs.table_store import Missing, TableStore
 from convoy.errors import Refused, Unavailable
+from convoy.master.report import COMPUTED_ONCE
 from convoy.master.runlog import Unreadable, saved_places
 from convoy.master.saved_status import fill_from_log
 from convoy.wire.formats.records import Job, Kind
@@ -469,6 +470,8 @@ class LocalRuns:
     def _end_unled(self, run: str, state: State, error: str | None) -> None:
         if end := self.saved_status(run):
             end.state, end.error, end.ended_at = state, error, self._unix_s()
+            if end.computed_step != end.saved_step:
+                end.notes.append(COMPUTED_ONCE)
             self._end(run, msgspec.msgpack.encode(end))
 
     def _end(self, run: str, data: bytes) -> None:

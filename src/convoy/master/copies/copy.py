@@ -160,7 +160,7 @@ class Slot:
     started_s: float = 0.0  # the latest time at which a copy that a new one must be kept apart from began
     # By host and line: the last new row that it gave there. Until that is repeated, it has had its vote.
     givers: dict[tuple[str, int], int] = field(default_factory=dict)
-    outvoted_hosts: set[str] = field(default_factory=set)  # on which it gave rows that were taken back
+    outvoted_hosts: set[str] = field(default_factory=set)  # on which one of its copies has lost a vote
     last_host: str | None = None  # of its working copy
     outlook: Outlook | None = None  # the last of any working copy
     history: History = field(default_factory=History)

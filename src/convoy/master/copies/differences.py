@@ -35,8 +35,9 @@ class Differences:
         return [each for each in self._all if each.group == slot.marks.index]
 
     def outvoted_hosts(self, slot: Slot) -> set[str]:
-        """Those on which a working copy gave rows that were taken back."""
-        return {each.first_host for each in self._own(slot) if each.verdict == "upheld"}
+        """Those on which a copy has lost a vote."""
+        losers = (each for each in self._own(slot) if each.verdict in ("upheld", "outvoted"))
+        return {each.first_host if each.verdict == "upheld" else each.host for each in losers}
 
     def condemning(self) -> list[Difference]:
         return [each for each in self._all if each.verdict == "model"]
@@ -75,6 +76,7 @@ class Differences:
         for each in self.open(slot):
             if each.step <= slot.marks.repeated:
                 self._close(each, "snapshot" if each.restored else "outvoted")
+                slot.outvoted_hosts = self.outvoted_hosts(slot)
                 yield each
 
     def forget_unsaved(self, saved_step: int) -> None:

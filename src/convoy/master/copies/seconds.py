@@ -37,6 +37,7 @@ _REST_S, _BLOCK_STEPS = 0.5, 4096  # between its blocks, each an exchange, unles
 _TRIES_ELSEWHERE = 3  # on each other host, before it shares the working copy's
 _MAKE_ROOM_S = 1.0  # after the last step, the working copy ends once its second has waited so long
 _ELSEWHERE_S = 5.0  # and another host is asked after this
+_OVERDRAWN_S = 20.0  # seats that are overdrawn for so long are beyond a lowered limit
 _LONGEST_RETRY_S = 5.0
 _TROUBLE_FROM_LOSSES = 3
 _TWIN_FROM_S = 1.0  # of CPU that a second copy has yet to replay
@@ -335,13 +336,20 @@ class Seconds:
         # Beyond a lowered limit, only the working copy's own host can pass its seats on.
         own = slot.working.host if slot.working else None
         is_overdrawn = self._seating.is_overdrawn(host.supplier, copy.name)
+        impartial = self._impartial(slot, self._hosts.candidates(slot.marks.group))
         if not copy.is_connected:
             self.replace(copy)
             if self.is_owed(slot):  # at once, or a queued run would get its seat
                 self._reserve(slot, self._candidates(slot))
-        elif is_computed and is_overdrawn and own and own is not host and own.runs(slot.marks.group):
+        elif impartial and not is_overdrawn and host.name in slot.rival_hosts(copy.line):  # one is back
             self._roster.release(copy)
-            self._reserve(slot, [own])
+            self._place(slot)
+        elif is_computed and is_overdrawn and own and own is not host and own.runs(slot.marks.group):
+            if slot.successor:  # a move overdraws the seats too, but only until it ends
+                self._roster.release(slot.successor)
+            elif not impartial or self._clock.now_s - copy.placed_s >= _OVERDRAWN_S:
+                self._roster.release(copy)
+                self._reserve(slot, [own])
         elif is_computed and (unseated or host.name == slot.last_host):  # for the place that its run gives up
             self._make_room(slot)
         elif host.answered_s - copy.placed_s >= _ELSEWHERE_S:
