@@ -82,5 +82,5 @@ A second reviewer then broke those fixes, within minutes:
 | 4321 | A second copy that had queued on the first one's host, while the other was cut off, never looked again. Our first rewrite of bug 601's test, with one host, passed even with that bug's fix taken out. | It leaves as soon as another host is back. The reviewer's test replaced ours. |
 | 4322 | After a pause, an outvoted host got the second copy again, and agreed with its own old row. | It comes last. |
 
-What is left, in 480 random stories in which one host nearly always errs at one step: 12 saved a wrong row, all with two hosts of which the sound one was out; and 24 failed as "does not repeat itself", all with three hosts and a fault or a pause on top.
-Votes by line cannot tell a faulty host from a faulty model while that host is one of only two. Waiting for the absent host would close the first kind, but then the death of one of two hosts would stall every run, against the second promise.
+What is left, in 480 random stories in which one host nearly always errs at one step: 10 saved a wrong row, all with two hosts of which the sound one was out; and 25 failed as "does not repeat itself", all with three hosts and a fault or a pause on top.
+Votes by line cannot tell a faulty host from a faulty model while that host is one of only two. Waiting for the absent host would close the first kind, but then the death of one of two hosts would stall every run, which the guarantees rule out. But a host that has already disagreed with another is no longer allowed to confirm itself: that run waits.

@@ -162,3 +162,18 @@ def test_nor_where_it_is_drained_as_the_run_ends(drain_at):  # bug 4320: the mov
     faulty.agent.draining = True
     world.finish()
     assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
+
+
+def test_a_host_that_has_disagreed_with_the_other_does_not_confirm_itself_while_that_is_away():
+    world, scenario = World(), toys.ring(SUPPLIERS, 60)
+    world.supplier("ash")
+    world.supplier("birch", hosts=2)
+    faulty, sound = world.hosts["birch-1"], world.hosts["birch-2"]
+    faulty.make_group = lambda spec: toys.ToyGroup(spec, faulty.files, lambda what, step: step == 20)
+    logs = [world.submit(scenario, scouts=False) for _ in range(4)]
+    world.until(lambda: all(log.last(Kind.END) or log.status().notes for log in logs))
+    sound.kill()
+    world.run(30)
+    sound.start()
+    world.finish()
+    assert [log.rows() for log in logs] == [toys.lockstep(scenario)[:20]] * 4

@@ -220,6 +220,9 @@ class Seconds:
         impartial = self._impartial(slot, hosts)
         disputed = slot.outvoted_hosts | {each.host for each in self._differences.open(slot)}
         others = self._hosts.by_supplier[slot.marks.group.supplier]
+        rivals = slot.rival_hosts(slot.second_line)
+        if not impartial and any(h.name in disputed - rivals and not h.reachable for h in others):
+            return []  # these hosts have disagreed, so neither may vouch for itself
         if not impartial and any(not each.reachable for each in others):  # they may be coming back one by one
             return [host for host in hosts if host.steady]
         return [host for host in impartial if host.name not in disputed] or impartial or hosts
