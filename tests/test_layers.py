@@ -29,7 +29,7 @@ MAY_IMPORT = {
     "examples": BASE,
     "reference": BASE | {"client", "fmi"},
     "checker": set(),
-    "fleet": BASE | {"checker", "client", "examples", "host", "broker", "objects"},
+    "fleet": BASE | {"checker", "client", "examples", "fmi", "host", "broker", "objects"},
     "web": BASE | {"client", "judge"},
 }
 INPUT_AND_OUTPUT = {"asyncio", "socket", "time", "os", "sqlite3", "threading", "subprocess"}
