@@ -18,7 +18,7 @@ connections = [
     {{ from = "east.x", to = "west.u", delay_steps = {delay} }},
     {{ from = "kick.height", to = "echo.Float64_in" }},
 ]
-tables.kick = {{ file = "kick.csv", range = "A1:B4", interpolation = "hold", extend = true, round_times = 0 }}
+tables.kick = {{ file = "kick.csv", interpolation = "hold", extend = true, round_times = 0 }}
 [units]
 east = {{ model = "eastwork/linear2", parameters = {{ x0 = 1.0, gain = 0.1 }} }}
 west = {{ model = "westwork/linear3", parameters = {{ gain = -0.1 }} }}

@@ -274,6 +274,19 @@ def test_numbers_that_add_up_by_chance_are_samples(tmp_path, values):
     assert read(tmp_path, csv)[1] == values
 
 
+@pytest.mark.parametrize(
+    ("rows", "values"), [("0,0 123.445,50 123.455,0", [0, 50, 0]), ("0,0 10,0 10.001,1", [0, 0, 1])]
+)
+def test_a_steep_edge_in_the_third_row_is_no_sum(tmp_path, rows, values):  # bug 4200
+    assert read(tmp_path, "\n".join(["time,v", *rows.split()]))[1] == values
+
+
+@pytest.mark.parametrize("last", ["123.445,60", "123.45,60", "123.45,30", "123.445,10"])
+def test_but_a_summary_of_two_rows_is_noticed(tmp_path, last):
+    with pytest.raises(Refused, match="if it is a summary"):
+        read(tmp_path, f"time,v\n0,10\n123.445,50\n{last}")
+
+
 def test_an_unused_column_is_parsed_only_while_it_rises(tmp_path, monkeypatch):  # bug 1660
     parsed, number = [], time_columns._number
     monkeypatch.setattr(time_columns, "_number", lambda cell, mark: parsed.append(cell) or number(cell, mark))

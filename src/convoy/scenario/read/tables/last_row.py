@@ -51,10 +51,11 @@ def _sums_up(times_s: _Floats, values: _Floats) -> bool:
     """A time that is the sum of those above is enough, even in 0, 10, 20, 30: beside it may stand a maximum.
 
     A time that is only near that sum, or none at all, counts if the value is a sum or a mean.
+    So it is under 0 and one other time, whose sum is that time again: every steep edge lies near it.
     """
     above, total_s = values[:-1][~np.isnan(values[:-1])], times_s[:-1].sum()
     last, total = values[-1], above.sum()
-    if math.isclose(times_s[-1], total_s, rel_tol=_NEAR):
+    if np.count_nonzero(times_s[:-1]) > 1 and math.isclose(times_s[-1], total_s, rel_tol=_NEAR):
         return True
     if math.isclose(times_s[-1], total_s, rel_tol=_ROUGHLY):
         return any(
