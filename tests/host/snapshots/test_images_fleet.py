@@ -180,6 +180,14 @@ def test_a_contained_unit_whose_late_rows_follow_addresses_fails_its_run(lab):  
         assert "does not repeat itself" in (lab.wait(run)["error"] or "")
 
 
+@pytest.mark.parametrize("images", ["true", "false"])
+def test_so_does_one_whose_rows_follow_only_the_page_of_its_heap(lab, images):  # bug 4225
+    lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t > 50) R[2] = ((long)m >> 12) % 512;")
+    lab.up(more=f"defaults.images = {images}")
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=60))
+    assert "does not repeat itself" in (lab.wait(run)["error"] or "")
+
+
 def test_an_open_unit_whose_late_rows_follow_addresses_fails_its_run_on_one_host(lab):  # bug 1644
     for kind in "auto", "static":
         step = f'{kind} int x; if (t == 0) system("true"); if (R[3] > 1 && t > 50) R[2] = (long)&x;'

@@ -17,6 +17,7 @@
 #include <unistd.h>
 
 #include "own_call.h"
+#include "own_memory.h"
 
 enum { WORD = sizeof(size_t), GRAIN = 16, LEAST_BLOCK = 32 };
 enum { IS_FREE = 1, FOLLOWS_FREE = 2, IS_LAST = 4, FLAGS = GRAIN - 1 }; /* a last one has no size at its end */
@@ -121,7 +122,7 @@ static size_t trim(Heap *heap, Block *block, size_t size) {
 
 /* Its first `skipped_bytes` are left out. With no `heap`, a new one comes after those. */
 static Heap *add_segment(Heap *heap, size_t bytes, size_t skipped_bytes) {
-    char *start = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    char *start = map_shifted(bytes, PROT_READ | PROT_WRITE);
     if (start == MAP_FAILED) return NULL;
     size_t index = segment_count++;
     if (index >= MOST_SEGMENTS) return munmap(start, bytes), NULL;

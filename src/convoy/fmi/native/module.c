@@ -7,7 +7,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
-enum { SPARE_REPLY_BYTES = 256, SHIFTS = 251, LARGEST_GAP_BYTES = 64 << 20, HUGE_PAGE_BYTES = 2 << 20 };
+enum { SPARE_REPLY_BYTES = 256, SHIFTS = 251, LARGEST_GAP_BYTES = 64 << 20 };
 
 static size_t shift; /* see shift_addresses */
 
@@ -70,6 +70,7 @@ static PyObject *shift_addresses(PyObject *module, PyObject *number) {
     size_t page_bytes = getpagesize();
     shift = PyLong_AsSize_t(number) % SHIFTS;
     if (PyErr_Occurred()) return NULL;
+    copys_shift = shift; /* for the stacks and heaps of units */
     char *beyond = reserve(NULL, LARGEST_GAP_BYTES), *taken = reserve(NULL, LARGEST_GAP_BYTES);
     bool has_room = beyond != MAP_FAILED && taken != MAP_FAILED, downwards = taken < beyond;
     munmap(taken, LARGEST_GAP_BYTES);

@@ -40,13 +40,26 @@ __asm__(".text; .globl call_on_stack; .hidden call_on_stack\n"
         "  ret; .cfi_endproc\n");
 #endif
 
+size_t shifted_bytes(void) { return copys_shift ? (1 + copys_shift % 509) * (size_t)SMALL_PAGE_BYTES : 0; }
+
+/* The kernel may align a large mapping to a huge page, which would undo the shift. So this maps more, and picks the start.
+ * What lies below that is given back, so that the next mapping is shifted too. */
+char *map_shifted(size_t bytes, int protection) {
+    size_t spare_bytes = copys_shift ? HUGE_PAGE_BYTES - SMALL_PAGE_BYTES : 0;
+    char *mapping = mmap(NULL, bytes + spare_bytes, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (mapping == MAP_FAILED || !copys_shift) return mapping;
+    size_t below_bytes = -((size_t)mapping + shifted_bytes()) % HUGE_PAGE_BYTES;
+    if (below_bytes) munmap(mapping, below_bytes);
+    return mapping + below_bytes;
+}
+
 /* Units begin at different places in their pages, or they would compete for the same lines of the CPU's cache. */
 bool own_memory_new(OwnMemory *own, int unit_index, bool with_heap) {
     size_t skipped_bytes = (5 * unit_index + copys_shift) % 31 * LINE_BYTES;
     struct rlimit limit;
     if (OWN_CALL(SYS_prlimit64, 0, RLIMIT_STACK, NULL, &limit)) return false;
     size_t bytes = roundup(MIN(MAX(limit.rlim_cur, LEAST_STACK_BYTES), MOST_STACK_BYTES), SPARE_BYTES) + SPARE_BYTES;
-    char *guard = mmap(NULL, GUARD_BYTES + bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    char *guard = map_shifted(GUARD_BYTES + bytes, PROT_NONE);
     if (guard == MAP_FAILED) return false;
     *own = (OwnMemory){NULL, guard + GUARD_BYTES + bytes - skipped_bytes, guard, bytes};
     if (OWN_CALL(SYS_mprotect, guard + GUARD_BYTES, bytes, PROT_READ | PROT_WRITE)) return false;

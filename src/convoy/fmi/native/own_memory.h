@@ -14,7 +14,11 @@ typedef struct {
     size_t stack_bytes;
 } OwnMemory;
 
-extern int copys_shift; /* see shift_runner in runner/stack.c */
+extern int copys_shift; /* see shift_runner in runner/stack.c, and shift_addresses in module.c */
+enum { SMALL_PAGE_BYTES = 4096, HUGE_PAGE_BYTES = 2 << 20 };
+
+size_t shifted_bytes(void); /* how far this copy's memory lies below the edge of a huge page: whole pages, and 0 with no shift */
+char *map_shifted(size_t bytes, int protection); /* as an anonymous mmap, but it begins that far below such an edge */
 
 bool own_memory_new(OwnMemory *, int unit_index, bool with_heap); /* false sets errno */
 void own_memory_wipe_stack(const OwnMemory *); /* legal while no call is under way on it */

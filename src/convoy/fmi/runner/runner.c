@@ -22,7 +22,7 @@
 #include "channel.h"
 #include "clock.h"
 
-enum { STACK_BYTES = 8 << 20, WIPED_BYTES = 4 << 20, KEPT_BUFFER_BYTES = 256 << 10, SIGNALS = 64, SIGNAL_SET_BYTES = 8 };
+enum { STACK_BYTES = 8 << 20, WIPED_BYTES = 6 << 20, KEPT_BUFFER_BYTES = 256 << 10, SIGNALS = 64, SIGNAL_SET_BYTES = 8 };
 
 static Loop loop;
 static char *stack_start; /* `models_stack` before any shift */

@@ -35,7 +35,7 @@ MAPPINGS_TOP = 4 << 40
 
 _INTERPRETER = "/lib64/ld-linux-x86-64.so.2"  # as the ABI has it
 _STACK_BYTES = range(8 << 20, 1 << 30)
-_SKIPPED_STACK_BYTES = 64 << 10  # above the models' part: the first stack, and a copy's shift
+_SKIPPED_STACK_BYTES = (2 << 20) + (64 << 10)  # above the models' part: the first stack, and a copy's shift
 _PRIVATE_AND_FIXED, _ANONYMOUS_AND_UNRESERVED = 0x12, 0x4020
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_MM, _PR_SET_MM_MAP, _PR_SET_NO_NEW_PRIVS = 1, 15, 35, 14, 38
 _SET_MODE_FILTER, _NEW_LISTENER, _KEEP_SPECULATION = 1, 8, 4
