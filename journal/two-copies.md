@@ -46,7 +46,11 @@ The code of the designs that lost is that of 43f5ffa3: `master/copies/{repeats,s
 
 ## What it costs
 
-COSTS
+Without faults, we measured no cost. By itself, the rule took `chain` from a median of 6.1 s to 5.1 s, a small `night` from 9.4 s to 8.7 s, and a small `campaign` from 10.8 s to 8.6 and 11.0 s.
+A third turn of that `campaign` gave no result in its time, for a cause that we do not know. Hosts' CPU stayed within its spread, and brokers' fell by a tenth or more.
+
+A late death costs more. With all of 0.7.0's rules, one at step 15,000 of a 0.8 ms model pauses a run for 6.5 s in place of 5.6 s if the model is pure.
+If it is not, and the other host has only just come, the pause is 18.6 s in place of 14.3 s. Without snapshots it is 20.1 s in place of 14.2 s. [Every turn is listed](cost-of-the-rules.md), with its floor.
 
 ## What failed, and wrong guesses
 
