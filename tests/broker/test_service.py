@@ -147,6 +147,10 @@ def test_a_broker_that_was_given_up_and_comes_back_turns_all_callers_away(night)
     until(lambda: "was removed from the cluster" in open_log(night.fleet.status("broker-1")[0]))
     until(lambda: get(night, "broker-1", "/health") == (503, "removed\n"))
     night.assert_matches_reference(night.client.wait(batch))
+    night.fleet.kill("broker-1", "broker-2", "broker-3")
+    night.fleet.start("broker-1")  # it remembers, with nobody to remind it
+    until(lambda: open_log(night.fleet.status("broker-1")[0]).count('"listening"') == 3)
+    assert get(night, "broker-1", "/health") == (503, "removed\n")
 
 
 def test_so_does_one_that_is_met_in_a_clients_receipts():

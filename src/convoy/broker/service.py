@@ -106,7 +106,7 @@ class Service:
         self._server: Server | None = None
         self._has_work = False
         self._dialers: dict[str, Dialer] = {}
-        self._standing = Standing(config.name)
+        self._standing = Standing(config.name, config.data)
         self._peers, self._hosts, self._clients = PeerLinks(), HostLinks(), ClientLinks()
         self._resolvers = Resolvers()
         self.resolve = self._resolvers.resolve
@@ -244,8 +244,7 @@ class Service:
     def _review_standing(self) -> None:
         assert self._server
         self._keys.follow_directory()
-        dialers = self._dialers.values()
-        self._standing.review(dialer for dialer in dialers if not self.broker.has_dismissed(dialer.name))
+        self._standing.review(self._dialers.values(), self.broker.has_dismissed)
         if self._standing.dismissed:
             self._hosts.close_all(self._standing.dismissal)
             self._clients.close_all(self._standing.dismissal)

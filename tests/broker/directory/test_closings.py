@@ -272,3 +272,49 @@ def test_what_an_earlier_releases_override_put_on_hold_stays_closed_until_it_is_
     assert {each.serves() for each in ash.hosts.values()} == {"ab"}
     ash.restore(ash.log)
     assert ash.open("1") == "ab"
+
+
+def recover(ash, *hosts):
+    """The new cluster's directory is empty. Each host moves with its disks as they are, one after another."""
+    ash.restore([])
+    ash.down = set(ash.hosts.values())
+    for host in hosts:
+        ash.down.remove(host)
+        ash.settle(host.start())
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_closed_model_stays_closed_after_a_recovery(ash, order):  # bug 842
+    one, two = ash.hosts.values()
+    ash.settle(one.edit("a"))
+    recover(ash, *[one, two][::order])
+    assert ash.open("1") == one.serves() == two.serves() == "a"
+    ash.settle(one.edit("ab"))
+    assert ash.open("1") == two.serves() == "ab"
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("other", ["heard it", "was down"])
+def test_a_closed_build_stays_closed_after_a_recovery(ash, order, other):  # bug 842
+    one, two = ash.hosts.values()
+    ash.down = {two} if other == "was down" else set()
+    for act, argument in (one.edit, "a"), (one.install, "2"), (one.edit, "ab"):
+        ash.settle(act(argument))
+    recover(ash, *[one, two][::order])
+    assert (ash.open("1"), two.serves(), ash.open("2"), one.serves()) == ("a", "a", "ab", "ab")
+    ash.settle(two.reopen())
+    assert two.serves() == "ab"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 4247: a host brings only its own closings")
+@pytest.mark.parametrize("closer", ["has not moved yet", "has dropped the build"])
+def test_a_host_brings_the_closings_that_it_has_heard_to_a_recovered_cluster(ash, closer):  # bug 842
+    one, two = ash.hosts.values()
+    for act, argument in (one.edit, "a"), (one.install, "2"), (one.edit, "ab"):
+        ash.settle(act(argument))
+    if closer == "has dropped the build":
+        del one.disk["shelf"]["toy/1"]
+        ash.settle(one.start())
+    assert two.serves() == "a"
+    recover(ash, *[one] * (closer == "has dropped the build"), two)
+    assert two.serves() == "a"

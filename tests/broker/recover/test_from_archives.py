@@ -165,3 +165,25 @@ def test_an_early_batch_that_names_no_cluster_is_not_given_to_a_neighbour(old, m
     assert has_the_rows(Recovered(old, [], clusters=[old.id], mix=True), runs)
     old.shelves()[0].inherit()
     assert has_the_rows(Recovered(old, [], clusters=[old.id]), runs)
+
+
+@pytest.mark.parametrize("whole_batch", [False, True])
+@pytest.mark.parametrize("source", ["a store", "the archive", "the archive and an older store"])
+def test_a_run_still_says_who_cancelled_it_and_when(old, source, whole_batch):
+    old.stores[0].fault = "down" if source == "a store" else None
+    [run] = old.submit([ring(5000)])
+    old.run(2)
+    earlier = backups(old, ["b1"]) if "older" in source else []
+    old.demand(rq.Cancel(batch_of([run]) if whole_batch else run))
+    old.run(2) if source == "a store" else await_archiving(old)
+    stores, old.stores[0].fault = backups(old, ["b1"]) if source == "a store" else earlier, None
+    [before], new = old.status([run]), Recovered(old, stores)
+    assert before.cancelled_by == "ada" and before.cancelled_at
+    for _ in range(2):  # the second time, the new cluster has archived it
+        [after] = new.status([run])
+        assert (after.state, after.cancelled_by, after.cancelled_at) == (
+            "cancelled",
+            "ada",
+            before.cancelled_at,
+        )
+        await_archiving(new)
