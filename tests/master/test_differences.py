@@ -6,6 +6,7 @@ from support import toys
 from support.stepping import World
 
 from convoy.host.owner.config import Policy
+from convoy.master.copies.feeder import Feeder
 from convoy.master.runlog import saved_places
 from convoy.wire.formats.records import Kind
 
@@ -49,6 +50,48 @@ def test_a_model_whose_replays_contradict_saved_rows_fails_its_run_and_the_rows_
         and "at step 70." in status.error
     )
     assert status.served_step == status.saved_step >= 600 and log.rows() == ROWS[: status.saved_step + 1]
+
+
+def lose_before_it_shows_its_rows(world):
+    """Kills the host of birch's second copy once the master has asked for the rows behind a fingerprint."""
+    attaches = world.traffic["Attach"]
+    while world.traffic["Attach"] == attaches:
+        assert not world.logs[0].last(Kind.END)
+        world.run(0.001)
+    (host,) = seconds(world)
+    host.kill()
+
+
+def test_a_wrong_fingerprint_counts_even_if_its_copy_is_lost_before_it_shows_the_rows():
+    world, log = replaying("second", spoilt_replays=1)
+    lose_before_it_shows_its_rows(world)
+    assert not saved_places(log).differences
+    world.flaw = lambda what, step: step == 70
+    world.finish()
+    assert "does not repeat itself" in log.status().error
+
+
+def test_a_wrong_fingerprint_is_no_vote_and_the_next_copy_shows_its_rows_at_once(monkeypatch):
+    world, briefs, take = World(), [], Feeder.take
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=3, exact_state=False)
+    log = world.submit(SCENARIO, scouts=False)
+    world.until(lambda: log.status().saved_step >= 10)
+    home = world.hosts[log.status().units["u1"].host]
+    home.workers[0].stepper.group.flaw = lambda what, step: step == 200
+    lose_before_it_shows_its_rows(world)
+    assert log.status().saved_step < 200
+    doubting = world.masters._runs[log.job.id]._feeder
+
+    def noting(feeder, copy, outputs):
+        if feeder is doubting and copy.slot.marks.units == ["u1"]:  # a run that goes back gets another
+            briefs.append(outputs.brief)
+        take(feeder, copy, outputs)
+
+    monkeypatch.setattr(Feeder, "take", noting)
+    world.finish()
+    assert briefs and not any(briefs)
+    assert (log.status().state, log.rows()) == ("finished", ROWS)
 
 
 @pytest.mark.parametrize("seats", [None, 1])

@@ -15,8 +15,6 @@ from convoy.master.placement.host import Host
 from convoy.master.placement.hosts import Hosts
 from convoy.wire.messages.hosting import Level, Load, Offer, Taker
 
-pytestmark = pytest.mark.usefixtures("one_copy_at_a_time")
-
 ENDLESS = 10**6
 
 
@@ -38,12 +36,31 @@ def runs_on(world, host):
     return [log for log in world.logs if world.host_of(log) is host]
 
 
+def copies_on(world, host):
+    """The runs that have their working or second copy there."""
+    runs = {name: run for masters in world.masters.by_name.values() for name, run in masters._runs.items()}
+    return [
+        log
+        for log in world.logs
+        for slot in runs[log.job.id].roster.slots
+        for copy in (slot.working, slot.second)
+        if copy and copy.host.name == host.name
+    ]
+
+
+def paired_fails(reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    cases = [pytest.param(1, id="alone"), pytest.param(2, id="paired", marks=mark)]
+    return pytest.mark.parametrize("copies", cases, indirect=True)
+
+
 def set_costs(world, logs, cost_s):
     world.costs_s.update({log.job.id: cost_s for log in logs})
 
 
+@paired_fails("bug 4300: a host cannot shed a new second copy, and names hosts that hold a copy's partner")
 @pytest.mark.parametrize(("seed", "masters"), [(0, 1), (1, 3), (2, 12)])
-def test_a_first_placement_that_proves_wrong_is_mended_at_once_by_a_few_costly_groups(seed, masters):
+def test_a_first_placement_that_proves_wrong_is_mended_at_once_by_a_few_costly_groups(seed, masters, copies):
     world, random = Loaded(seed, masters), Random(seed)
     for _ in range(36):
         world.loop(ENDLESS, random.uniform(0.0001, 0.0005))
@@ -52,7 +69,8 @@ def test_a_first_placement_that_proves_wrong_is_mended_at_once_by_a_few_costly_g
     set_costs(world, costly, 0.008)
     world.run(5)
     assert world.spread(4) < 1.15
-    assert world.moves() <= 6 and len({world.host_of(log) for log in costly}) == 3
+    assert world.moves() <= 6
+    assert [sum(log in costly for log in copies_on(world, host)) for host in world.ash] == [copies] * 3
     world.check_rows()
 
 
@@ -68,17 +86,19 @@ def test_an_excess_that_passes_moves_nothing_and_one_that_lasts_does():
     assert world.until(lambda: world.moves() > before) - replay_s(logs, 0.008) < 25
 
 
-def test_groups_that_take_all_the_cpu_they_get_soon_have_a_core_each():
+@paired_fails("bug 4302: a host that joins gets its share of second copies late, or never")
+def test_groups_that_take_all_the_cpu_they_get_soon_have_equal_shares_of_the_cores(copies):
     world = Loaded(hosts=1)
     hungry = [world.reader(3000, 0.02, "elm") for _ in range(3)]
     world.run(12)
     world.add_host()
     world.add_host()
-    taken_s = world.until(lambda: len({world.host_of(log) for log in hungry}) == 3)
+    taken_s = world.until(lambda: all(len(copies_on(world, host)) == copies for host in world.ash))
     assert taken_s - replay_s(hungry, 0.02) < 7
 
 
-def test_many_masters_do_not_give_all_of_a_dead_hosts_groups_to_the_emptiest():
+@paired_fails("bug 4303: the next emptiest host draws slightly more of them than the emptiest")
+def test_many_masters_do_not_give_all_of_a_dead_hosts_groups_to_the_emptiest(copies):
     world = loaded(runs=32, cost_s=0.0002, masters=1, hosts=8)
     emptiest, (masters,) = world.add_host().name, world.masters.by_name.values()
     world.run(1)
@@ -94,17 +114,19 @@ def test_many_masters_do_not_give_all_of_a_dead_hosts_groups_to_the_emptiest():
     assert slow.name not in choices(True)
 
 
-def test_a_host_that_joins_gets_its_share():
+@paired_fails("bug 4302: a host that joins gets its share of second copies late, or never")
+def test_a_host_that_joins_gets_its_share(copies):
     world = loaded(cost_s=0.008, hosts=2)
     joiner = world.add_host()
-    world.until(lambda: len(runs_on(world, joiner)) >= 3, 30)
+    world.until(lambda: len(copies_on(world, joiner)) >= 3 * copies, 30)
     world.run(10)
-    assert len(runs_on(world, joiner)) <= 4
+    assert len(copies_on(world, joiner)) <= 4 * copies
     world.check_rows()
 
 
-@pytest.mark.parametrize(("steps", "moved"), [(240, False), (600, True)])
+@pytest.mark.parametrize(("steps", "moved"), [(220, False), (600, True)])
 def test_a_run_that_is_about_to_end_is_not_moved(steps, moved):
+    """With 220 steps it has 9 s to go when the host joins, and a move is worth it from 10 s."""
     world = Loaded(hosts=1)
     for _ in range(4):
         world.loop(steps, 0.005)
@@ -125,14 +147,15 @@ def test_every_group_has_left_a_slow_host_by_a_deadline(seed):
     world.check_rows()
 
 
-def test_a_weak_host_of_a_busy_supplier_loses_some_groups_and_not_all():  # bug 1830
+@paired_fails("bug 4301: with second copies, a weak host keeps its whole share or loses all of it")
+def test_a_weak_host_of_a_busy_supplier_loses_some_groups_and_not_all(copies):  # bug 1830
     world = Loaded(masters=1, round_trip_s=0.2, exact_state=False)
     world.most_replayed = 10
     for _ in range(24):
         world.loop(ENDLESS, world.random.uniform(0.01, 0.03))
     world.ash[0].cores.count = 0.5
     world.run(50)
-    assert 0 < len(runs_on(world, world.ash[0])) < 6
+    assert 0 < len(copies_on(world, world.ash[0])) < 6 * copies
     world.check_rows()
 
 

@@ -248,12 +248,13 @@ def test_scouts_that_are_always_late_hold_up_no_real_step(short_windows, monkeyp
 
 
 def test_a_late_answer_proves_rows_though_its_first_steps_are_stored_by_then(
-    short_windows, monkeypatch, one_copy_at_a_time
+    short_windows, monkeypatch, copies
 ):
     world = world_of([0.06] * 4)
     log = world.submit(toys.ring(SUPPLIERS, 10**6))
     world.run(3)
-    delay_scouts(monkeypatch, world, world.hosts.values(), 0.9)
+    late_s = {1: 0.9, 2: 1.5}[copies]  # rows are stored later if they wait for a second copy's next block
+    delay_scouts(monkeypatch, world, world.hosts.values(), late_s)
     world.run(3)
     leads, after = [], Trial.after
 

@@ -35,6 +35,7 @@ class Oracle:
         self.last_step = min([step for step, _ in failures], default=len(self.rows)) - 1
         self.culprits = [name for step, name in failures if step == self.last_step + 1]
         self.misled = set()  # units in a loop with a scout that has lied, or with scouts and a bad snapshot
+        self.has_erred = False  # a copy from step 0 has given a wrong row, which any unit may have read
 
 
 class Run:
@@ -77,6 +78,13 @@ class Checker(checker.Checker):
         oracle = self.oracles[unit]
         if unit not in oracle.misled:
             oracle.misled |= loop_of(oracle.scenario, unit)
+
+    def may_err(self, unit):
+        """Once in a run. Drafts and inputs may then be wrong, but nothing that is saved or served."""
+        oracle = self.oracles[unit]
+        is_first, oracle.has_erred = not oracle.has_erred, True
+        oracle.misled |= set(oracle.scenario.units)
+        return is_first
 
     def unit_steps(self, unit, step, inputs, taker):
         """Returns whether the inputs are lockstep's, as they must be unless the unit was misled."""
@@ -142,6 +150,8 @@ class Checker(checker.Checker):
             require(first == run.saved_step + 1, f"{log} saved step {first} after {run.saved_step}")
             run.saved_step = last
             self._check_takers(log, range(first, last + 1))
+        elif record.kind == Kind.DRAFT_ROWS and run.oracle.has_erred:
+            run.drafted_step = max(run.drafted_step, blocks.steps(record.data)[-1])
         elif record.kind == Kind.DRAFT_ROWS:
             _, run.drafted_step = self._compare(log, record.data)
         elif record.kind == Kind.END:

@@ -91,6 +91,11 @@ class WatchedGroup(toys.ToyGroup):
         self._random = host.world.streams["model", spec.units[0].name]
         self._instance = object()
         self._real, self._wrong_step, self._is_restored = True, None, False
+        self._erring_step = None
+        oracle = self._cluster.checker.oracles.get(spec.units[0].name)  # a probe has none
+        if oracle and self._chance("err"):
+            steps = len(oracle.rows) - 1
+            self._erring_step = self._random.choice([1, steps, *[self._random.randint(1, steps)] * 4])
 
     def _chance(self, mishap):
         chance = self._cluster.chances.get(mishap)
@@ -100,6 +105,8 @@ class WatchedGroup(toys.ToyGroup):
         if what == "scout" and self._chance("lie"):
             self._cluster.checker.scout_lied(self.spec.units[0].name)
             return True
+        if what == "step" and step == self._erring_step and not self._is_restored:
+            return self._cluster.checker.may_err(self.spec.units[0].name)
         if step == self._wrong_step:
             return True
         return what == "restore" and bool(self.purity_problem) and self._chance("restore wrongly")

@@ -24,6 +24,7 @@ TIDY_S = 20.0
 MIXED_FROM = 1_000_000  # seeds from here on have units' own steps, same-step connections, means and events
 IMAGES_FROM = 2_000_000  # and from here on, most hosts have images
 PURE_FROM = 6_000_000  # and from here on, most of those watch for purity
+ERRING_FROM = 7_000_000  # and from here on, a copy from step 0 gives one wrong row in most runs
 
 
 # Short runs reach the code behind these limits only if the limits are small.
@@ -87,6 +88,8 @@ class Story(Faults):
         if random.random() < 0.7:
             self.limits |= {f"convoy.{module}.SNAPSHOT_MARGIN_STEPS": 4 for module in SNAPSHOT_MODULES}
         self.cluster.chances = self.some_of(MISHAPS, 0.35)
+        if seed >= ERRING_FROM:  # two wrong copies of a group may rightly fail its run, so no other errs
+            self.cluster.chances |= {"err": 0.3, "lie": 0, "restore wrongly": 0, "go wrong later": 0}
         self.note(f"{brokers} brokers, {self.replicas} replicas, witness {witness}")
         self.note(f"small limits {self.limits}, mishaps {self.cluster.chances}")
         self.suppliers = SUPPLIERS[: random.choice([2, 3, 3])]

@@ -18,7 +18,7 @@ from sim.faults import WIDER_FROM
 from sim.seeds import failure
 from sim.system.checker import Checker
 from sim.system.cluster import Host
-from sim.system.story import IMAGES_FROM, MIXED_FROM, PURE_FROM, Story
+from sim.system.story import ERRING_FROM, IMAGES_FROM, MIXED_FROM, PURE_FROM, Story
 
 SEEDS = 200
 
@@ -32,6 +32,7 @@ SEEDS = 200
         *range(IMAGES_FROM, IMAGES_FROM + 30, 10),
         *range(PURE_FROM, PURE_FROM + 40, 10),
         *range(WAITING_FROM, WAITING_FROM + 20, 10),
+        ERRING_FROM,
     ],
 )
 def test_seeds(first):
@@ -72,7 +73,7 @@ def violations(seeds=3000, aim=lambda story: None, passed_over=TimeoutError):
 )
 def test_a_planted_bug_is_caught(plant, words, monkeypatch):
     plant(monkeypatch)
-    assert any(words in text for text in violations())
+    assert words in next(violations())
 
 
 def swapping_disks(story):
