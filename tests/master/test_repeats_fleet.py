@@ -13,10 +13,12 @@ def test_a_run_with_all_its_rows_does_not_lose_its_seat_to_a_later_run(lab):
     long = lab.scenario("long", {"a": ("m", "parameters = { gain = 3 }")}, stop=100_000)
     first = lab.submit(lab.scenario("short", {"a": ("m", "parameters = { gain = 2 }")}))
     lab.wait(first, lambda status: status["state"] == "running")
-    lab.wait(lab.submit(long), lambda status: (status["computed_step"] or 0) > 0)
+    lab.wait(other := lab.submit(long), lambda status: (status["computed_step"] or 0) > 0)
     for _ in range(4):
         lab.submit(long)
     lab.write("go", "")
+    lab.wait(first, lambda status: status["computed_step"] == status["steps"], seconds=30)
+    lab.convoy("cancel", other)  # its second copy needs that host, for which the later runs wait too
     assert lab.wait(first, seconds=30)["state"] == "finished"
 
 

@@ -28,7 +28,9 @@ hosts = 1
 round_trip_ms = 20
 models = "models/birch"
 scouts = true
-defaults = {{ images = false, parameters = ["*"], paths = ["path"], shared_paths = ["FOLDER"] }}
+defaults = {{ images = false, parameters = ["*"], paths = ["path"] }}
+policy.reads_file.shared_paths = ["FOLDER"]
+policy.writes_file.shared_paths = ["FOLDER"]
 [suppliers.capped]
 hosts = 1
 round_trip_ms = 20
@@ -92,7 +94,8 @@ def test_models_that_cannot_be_copied_step_in_lockstep_and_status_says_why(night
     runs = finish(night, files)
     night.assert_matches_reference(runs, files, access=Access((str(night.folder),)))
     for run, word in zip(runs, UNCOPIABLE.values(), strict=True):
-        assert run.loops[0].scouts_off.startswith("birch: a model uses") and word in run.loops[0].scouts_off
+        reason = "a shared path" if word == "files" else word
+        assert run.loops[0].scouts_off.startswith("birch: ") and reason in run.loops[0].scouts_off
 
 
 @pytest.mark.parametrize("name", UNCOPIABLE)
@@ -105,13 +108,13 @@ def test_models_check_and_submit_say_which_models_cannot_be_copied(night, name):
         assert "b (birch)" in said and UNCOPIABLE[name] in said and "without scouts" in said
 
 
-def test_a_model_that_logs_keeps_its_scouts_and_logs_each_step_once(night):
+def test_a_model_that_logs_to_a_shared_path_gets_no_scouts_and_logs_each_step_once(night):
     journal = night.folder / "journal"
     files = [loop_with(night, "birch/writes_file", f', path = "{journal}"')]
     (run,) = finish(night, files)
     assert journal.read_text().split() == [str(step) for step in range(1, STEPS + 1)]
     night.assert_matches_reference([run], files)
-    assert run.loops[0].scout_steps_per_step > 0 and not run.loops[0].scouts_off
+    assert run.loops[0].scout_steps_per_step == 0 and "a shared path" in run.loops[0].scouts_off
 
 
 def test_status_names_the_supplier_that_has_no_scouts(night):

@@ -26,7 +26,7 @@ def test_runs_go_on_while_nodes_are_upgraded_one_by_one_and_no_old_one_gets_new_
     for supplier in "st":
         lab.fmu("m", [U, Y, GAIN], supplier=supplier, step=step)
     lab.fmu("novel", [Y])
-    lab.up(brokers=3)
+    lab.up(brokers=3, more="defaults.seats = 8")
     fleet = Fleet(lab.dir)
     (host_of_s, host_of_t) = sorted(node.name for node in fleet.status() if node.role == "host")
 

@@ -33,11 +33,12 @@ def test_a_digest_is_the_one_that_the_released_brokers_have_stored(doubt):
 
 
 def test_a_key_is_refused_with_any_other_option():
-    cluster, others = Cluster(), {"priority": 1, "scouts": False, "cold": True}
+    cluster, others = Cluster(), {"priority": 1, "scouts": False, "cold": True, "name": "night"}
     assert set(rq.Submit.__struct_fields__) == {*rq.Change.__struct_fields__, "key", "scenarios", *others}
     cluster.demand(request := cluster.submission([ring(1)]))
     for option, value in others.items():
-        assert "other options" in cluster.refusal(structs.replace(request, **{option: value}))
+        reason = "with no name" if option == "name" else "other options"
+        assert reason in cluster.refusal(structs.replace(request, **{option: value}))
 
 
 def test_a_key_of_0_5_0_names_the_upgrade_and_its_batch(monkeypatch):

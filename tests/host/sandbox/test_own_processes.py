@@ -175,7 +175,7 @@ def test_such_a_groups_snapshot_serves_only_its_second_copy(lab):
         if (t > 2 && !access("{burning}", F_OK)) for (volatile int i = 0; i < 3000000; i++) {{}}"""
     lab.fmu("m", [U, Y, GAIN], step=f'{step} while (t > 499 && !access("{gate}", F_OK)) usleep(9999);')
     lab.fmu("sharer", [U, Y, GAIN], step=LAG)
-    lab.up(more="exact_state = true\nrecovery_target_s = 0.1\ndefaults.images = false")
+    lab.up(more="exact_state = true\nrecovery_target_s = 0.1\ndefaults.images = false\ndefaults.seats = 8")
     wires = [("a.y", "b.u", "delay_steps = 7"), ("b.y", "c.u", "sample_steps = 3"), ("c.y", "a.u")]
     run = lab.submit(lab.scenario("run", pair("m") | {"c": "sharer"}, wires, step=0.01, stop=500))
     assert lab.wait(run, lambda _: any(find(lab.dir / "vaults", "snapshots/*/*.whole")))["state"] == "running"
