@@ -42,3 +42,11 @@ Brokers' own listings need no proof, as they only write again what seems to be m
 - The reserve of 2 MiB is gone. A full archive is freed by deleting a batch, but rows cannot expire in it, as their figures must be written first.
 - A file of an older release takes two requests to read, the first of which finds nothing. That was not timed.
 - A running clone has the cluster's id. It can add tombstones, which a recovery would believe, so prune names them. An operator who prunes through the clone, as a cloned timer would if it dials the clone, removes what the clone has deleted.
+
+## What a review found
+
+We had assumed that `prune` may believe the brokers. A reviewer put brokers and hosts back to a snapshot, and not the archive. They had forgotten a `keep`, and `prune` removed that batch (bug 4244), even while it reported newer batches that they did not know.
+0.6.0 had caught that by a mark in the archive, which we had deleted with the rest. Now each change of a `keep` adds a file, and `prune` removes nothing while any archive holds a batch, tombstone or mark that the cluster does not know.
+The price is that a stray clone can block pruning, until its files are moved out. A change of the retention leaves no such file yet (bug 4246).
+
+The same reviewer had a trial recovery `adopt` the real cluster's old batches, and prune them (4240). `adopt` now refuses batches that name another cluster.
