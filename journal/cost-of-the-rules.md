@@ -61,7 +61,7 @@ That range holds 8b1877ff and its one fix, c632a401, and nothing else. The seed 
 | | Brokers' CPU | 5.4, 5.3, 5.0 | 4.9, 4.3 | |
 | | Hosts' CPU | 62, 60, 60 | 64, 57 | 7.7 |
 
-**The first `campaign` at c632a401 printed nothing before its turn was cut off at 100 s.** Other turns took 70 to 79 s in all. No logs were kept, so we do not know whether a run hung, or the fleet's start, or the check.
+**The first `campaign` at c632a401 printed nothing before its turn was cut off at 100 s.** Other turns took 70 to 79 s in all. No logs were kept, so we do not know whether a run hung, or the fleet's start, or the check. At c05d1a26 the same seed and size finished three times of three, with every run equal to the reference.
 It did not happen in the three turns of 5977bb0a, which is too few to call it fixed.
 
 ## Not measured

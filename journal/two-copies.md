@@ -88,3 +88,18 @@ A second reviewer then broke those fixes, within minutes:
 
 What is left, in 480 random stories in which one host nearly always errs at one step: 10 saved a wrong row, all with two hosts of which the sound one was out; and 25 failed as "does not repeat itself", all with three hosts and a fault or a pause on top.
 Votes by line cannot tell a faulty host from a faulty model while that host is one of only two. Waiting for the absent host would close the first kind, but then the death of one of two hosts would stall every run, which the guarantees rule out. But a host that has already disagreed with another is no longer allowed to confirm itself: that run waits.
+
+## Tests that prove less than before
+
+Reviewers who wrote neither the change nor the tests found these. Each should be made as strict again.
+
+| Test | What it no longer shows |
+| --- | --- |
+| `test_own_processes`, `test_stored` and `test_images_fleet` (both copies lost), `test_a_run_outlives_its_fmu…`, `test_firewall` | That a snapshot was really used. Status does not say where a second copy began. |
+| `test_a_run_with_all_its_rows_does_not_lose_its_seat…` | That it finishes while the other host is busy. It now cancels that host's run, and shows only that no later run goes first. |
+| `test_moves` | Five tests keep their bounds only with one copy, and fail with two (bugs 4300 to 4303). Four others run only with two. The run that is about to end has 220 steps, not 240. |
+| `test_dealing` | Anything with two copies. |
+| `test_scouts_fleet` | That scouts repeat no write, and that reading a file is detected. A shared path now rules out scouts before either matters. |
+| `test_rolling`, `test_own_processes` | The case of a shared path with no `seats`. |
+| `test_scouting` | Its bound on traffic rose from 20 to 22. |
+| `test_computed_twice`, the watchdog | That the run fails. It may also be outvoted, and equal the reference. |
