@@ -19,7 +19,7 @@ PYTEST := $(BIN)/pytest -q -ra -n $(WORKERS) --dist loadgroup --no-loadscope-reo
 test: $(VENV)/.developing
 	$(PYTEST) -m "not heavy"
 
-# Fault tests that take long, or gigabytes.
+# Tests that take long, or gigabytes.
 test-heavy: $(VENV)/.developing
 	$(PYTEST) -m heavy
 

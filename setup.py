@@ -65,6 +65,7 @@ def programs():
     linking = "-pie -rdynamic -Wl,-z,now,--wrap=loop_step,--wrap=monotonic_s,--no-as-needed -lm -ldl"
     sources = [
         RUNNER / "runner.c",
+        RUNNER / "attend.c",
         RUNNER / "channel.c",
         RUNNER / "clock.c",
         RUNNER / "stack.c",

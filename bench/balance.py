@@ -12,11 +12,12 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from math import nan
 from pathlib import Path
 from random import Random
 from statistics import mean, median
 
-from bench.support import Fleet, arguments, machine, running
+from bench.support import Fleet, arguments, machine, running, wait_until_saving
 from convoy.client.api import Client
 from convoy.examples.layout import Connection, Example, Scenario, Supplier, Unit
 from convoy.fleet.fleet import Fleet as Nodes
@@ -54,7 +55,7 @@ def spread(client: Client, span_s: float) -> float:
     before = used_s()
     time.sleep(span_s)
     seconds = [after - before[name] for name, after in used_s().items()]
-    return max(seconds) / mean(seconds)
+    return max(seconds) / (mean(seconds) or nan)
 
 
 def paces(client: Client, batch: str, span_s: float) -> dict[str, float]:
@@ -87,8 +88,9 @@ def slow_a_host(fleet: Fleet, client: Client, batch: str, span_s: float) -> None
     try:
         for _ in range(7):
             now = paces(client, batch, span_s / 2)
-            shares = sorted(now[run] / usual[run] for run in hit)
-            others = min(now[run] / usual[run] for run in now if run not in hit)
+            kept = {run: now[run] / usual[run] for run in now if usual[run]}
+            shares = sorted(kept[run] for run in kept if run in hit) or [nan]
+            others = min((kept[run] for run in kept if run not in hit), default=nan)
             left = sum(run.units["pack0"].host == host for run in client.status(batch))
             print(
                 f"{time.monotonic() - began_s:.0f} s after slowing {host}:"
@@ -120,6 +122,7 @@ def main() -> None:
     ):
         batch, began_s = client.submit(fleet.scenarios, scouts=False).batch, time.monotonic()
         time.sleep(5)
+        wait_until_saving(client, batch)
         for _ in range(5):
             ratio, moves = (
                 spread(client, options.span_s),

@@ -10,7 +10,7 @@ import time
 from collections import Counter
 from random import Random
 
-from bench.support import arguments, machine, running
+from bench.support import arguments, machine, running, wait_until_saving
 from convoy.client.api import Client
 from convoy.examples.layout import Connection, Example, Scenario, Supplier, Unit
 from convoy.examples.write import make
@@ -68,10 +68,10 @@ def main() -> None:
         fleet.pin("broker", sorted(os.sched_getaffinity(0))[-options.cores :])
         batch = client.submit(fleet.scenarios, scouts=False).batch
         watch(client, batch, options.spans, options.span_s)
-        stepped = [
-            pair for pair in zip(client.cancel(batch), fleet.scenarios, strict=True) if pair[0].saved_step
-        ]
-        drawn = Random(options.seed).sample(stepped, min(CHECKED_RUNS, options.runs))
+        wait_until_saving(client, batch, checked := min(CHECKED_RUNS, options.runs))
+        pairs = zip(client.cancel(batch), fleet.scenarios, strict=True)
+        stepped = [(run, file) for run, file in pairs if (run.saved_step or 0) > 0]
+        drawn = Random(options.seed).sample(stepped, checked)
         for run, scenario in drawn:
             fleet.check_saved(client, run, scenario)
     print(f"{len(drawn)} runs drawn at random equal the reference")

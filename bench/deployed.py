@@ -14,7 +14,6 @@ this Python imports, so it can time a release too.
 """
 
 import argparse
-import json
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -25,7 +24,7 @@ import msgspec
 import numpy as np
 
 from bench.support import Fleet, arguments, cores, machine, scratch_folder
-from convoy import Client
+from convoy.client.api import Client, load_scenarios
 from convoy.errors import Unavailable
 from convoy.wire.messages.status import ENDED, HostStatus, RunStatus
 
@@ -51,6 +50,12 @@ class Pauses:
                 self._latest[run.name] = now_s, run.steps
 
 
+def trace(options: argparse.Namespace, **facts: object) -> None:
+    if options.trace:
+        with options.trace.open("ab") as file:
+            file.write(msgspec.json.encode({"at": time.time()} | facts) + b"\n")
+
+
 def watch(client: Client, batch: str, began_s: float, options: argparse.Namespace) -> Pauses:
     """Follows the batch until it has ended, or has been cancelled for taking too long."""
     pauses, shown_s, shown_steps = Pauses(), 0.0, 0
@@ -58,11 +63,15 @@ def watch(client: Client, batch: str, began_s: float, options: argparse.Namespac
         time.sleep(options.poll_s)
         try:
             runs = list(client.status(batch, brief=True))
+            hosts = client.hosts() if options.trace else []
         except Unavailable as error:
             print(f"no status: {error}")
             continue
         now_s = time.monotonic() - began_s
         pauses.note(now_s, runs)
+        if options.trace:
+            steps = [[-1 if n is None else n for n in (run.saved_step, run.computed_step)] for run in runs]
+            trace(options, steps=steps, hosts=hosts)
         if all(run.state in ENDED for run in runs):
             return pauses
         if now_s - shown_s >= PROGRESS_GAP_S:
@@ -124,14 +133,15 @@ def time_batch(client: Client, fleet: Fleet, options: argparse.Namespace) -> lis
     hosts = client.hosts()
     print(f"{len(fleet.scenarios)} runs, {sum(host.connected for host in hosts)} hosts; here {machine()}")
     began_s = time.monotonic()
-    batch = client.submit(fleet.scenarios, scouts=not options.no_scouts, cold=True).batch
+    trace(options)
+    scenarios = load_scenarios(fleet.scenarios, set=options.set)
+    batch = client.submit(scenarios, scouts=not options.no_scouts, cold=True).batch
     accepted_s = time.monotonic() - began_s
     print(f"batch {batch} was accepted after {accepted_s:.1f} s")
     pauses = watch(client, batch, began_s, options)
     batch_s = time.monotonic() - began_s
     runs = list(client.status(batch))
-    if options.runs_to:
-        options.runs_to.write_text(json.dumps(msgspec.to_builtins(runs)))
+    trace(options, runs=runs)
     report_runs(runs, pauses)
     report_hosts(hosts, client.hosts(), batch_s)
     print(f"the batch: {batch_s:.1f} s; {dict(Counter(run.state for run in runs))}")
@@ -143,9 +153,10 @@ def main() -> None:
     parser.add_argument("profile", type=Path)
     parser.add_argument("folder", type=Path, metavar="DIR")
     parser.add_argument("--no-scouts", action="store_true")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as in `submit`")
     parser.add_argument("--poll-s", type=float, default=0.5, help="between status requests")
     parser.add_argument("--most-s", type=float, default=float("inf"), help="then cancel the batch")
-    parser.add_argument("--runs-to", type=Path, help="write each run's last status to this JSON file")
+    parser.add_argument("--trace", type=Path, help="a new file for its progress and last status")
     parser.add_argument("--no-check", action="store_true", help="leave the check to --check")
     parser.add_argument("--check", metavar="BATCH", help="only check the results of this batch, or `last`")
     parser.add_argument(
@@ -156,7 +167,7 @@ def main() -> None:
     scenarios = sorted(options.folder.glob("scenarios/*.toml"))
     share = slice(options.share[0], None, options.share[1])
     with scratch_folder() as scratch:
-        fleet = Fleet(options.folder, scenarios, deployed_profile=options.profile)
+        fleet = Fleet(options.folder, scenarios, deployed_profile=options.profile, overlays=options.set)
         if options.ahead:
             fleet.references = scratch
             with ThreadPoolExecutor(cores()) as pool:

@@ -184,17 +184,20 @@ async def measure(folder: Path, options: Any) -> None:
             await asyncio.sleep(options.seconds / 3)
             agent = psutil.Process(host.pid)
             tally.clear()
-            before = used_us(agent)
+            before, began_s = used_us(agent), time.monotonic()
             await asyncio.sleep(options.seconds)
+            while not tally["exchanges"] and not any(copy.ending for copy in brokers.copies.values()):
+                await asyncio.sleep(0.2)
+            span_s = time.monotonic() - began_s
             used = used_us(agent) - before
         finally:
             host.terminate()
-    if any(copy.ending for copy in brokers.copies.values()) or not tally["exchanges"]:
+    if any(copy.ending for copy in brokers.copies.values()):
         raise SystemExit(f"the host lost copies: {[c.ending for c in brokers.copies.values() if c.ending]}")
     count = tally["exchanges"]
     used["workers"] -= tally["real_us"]
     print(
-        f"{count / options.seconds:.0f} exchanges a second, of {tally['rows'] / count:.0f} rows and",
+        f"{count / span_s:.0f} exchanges a second, of {tally['rows'] / count:.0f} rows and",
         f"{tally['steps'] / count:.0f} steps, answered in {tally['taken_us'] / count / 1000:.1f} ms",
     )
     print("µs of CPU for each:", *(f"{role} {us / count:.0f}," for role, us in used.items()), end=" ")

@@ -21,7 +21,7 @@ import psutil
 import tomli_w
 
 from bench.recovery import Tap, s3_vault, show
-from bench.support import Fleet, arguments, machine, running
+from bench.support import Fleet, arguments, machine, running, wait_until_saving
 from convoy.client.api import Client
 from convoy.examples.layout import Connection, Example, Scenario, Supplier, Unit
 from convoy.fleet.fleet import Fleet as Nodes
@@ -103,9 +103,8 @@ def cancel_and_check(fleet: Fleet, client: Client, made: Example, batches: list[
     runs = {run.name: run for batch in batches for run in client.cancel(batch)}
 
     def check(file: Path, scenario: Scenario) -> None:
-        file.write_text(scenario.text(runs[file.stem].saved_step))
         with Client(fleet.profile) as own:
-            fleet.check_saved(own, runs[file.stem], file)
+            fleet.check_saved(own, runs[file.stem], file, scenario)
 
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         list(pool.map(check, fleet.scenarios, made.scenarios))
@@ -139,6 +138,8 @@ def main() -> None:
         halves = fleet.scenarios[::2], fleet.scenarios[1::2]
         batches = [client.submit(half, scouts=half is halves[0]).batch for half in halves]
         time.sleep(options.after - options.hang[0])
+        for batch in batches:
+            wait_until_saving(client, batch)
         if any(options.hang):
             valve.open.clear()
             threading.Timer(sum(options.hang), valve.open.set).start()

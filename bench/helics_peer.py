@@ -1,8 +1,8 @@
 """HELICS as the master of the `ring` or `chain` example, across the same wide-area delay.
 
-Each unit is a value federate in its own process. It dials out to one broker through a relay that adds
-half the round trip each way, all on 127.0.0.1. Step k uses the upstream neighbour's step k-1 output.
-Final values must match a local loop bit for bit. The clock runs from the moment all units are in
+Each unit is a value federate in its own process. It dials out to one broker through a relay that adds half
+the round trip each way, if there is any, all on 127.0.0.1. Step k uses the upstream neighbour's step k-1
+output. Final values must match a local loop bit for bit. The clock runs from the moment all units are in
 executing mode until the last one finishes, so it leaves out start-up but includes filling a chain's
 pipeline. HELICS records nothing here, and its units are a line of Python, not FMUs.
 """
@@ -36,6 +36,7 @@ class Lag(NamedTuple):
 class Timing(NamedTuple):
     seconds: float
     final_values: dict[str, float]  # by unit
+    cpu_s: float  # of the federates and their broker
 
 
 def advance(x: float, u: float) -> float:
@@ -86,7 +87,7 @@ def relay(listener: socket.socket, broker_port: int, delay_s: float) -> None:
 
 
 def federate(lag: Lag, steps: int, port: int, ready: Barrier, reports: Queue) -> None:
-    """Runs one unit, and reports its name, final value, start time and end time."""
+    """Runs one unit, and reports its name, final value, start time, end time and CPU."""
     info = h.helicsCreateFederateInfo()
     h.helicsFederateInfoLoadFromString(info, f"--coretype={CORE} --period={STEP_S} --flags={FLAGS}")
     h.helicsFederateInfoSetCoreInitString(info, f"{OPTIONS} --client --broker_address={HOST}:{port}")
@@ -96,12 +97,12 @@ def federate(lag: Lag, steps: int, port: int, ready: Barrier, reports: Queue) ->
     x = lag.start
     h.helicsFederateEnterExecutingMode(unit)
     ready.wait()
-    start_s = time.monotonic()
+    start_s, used_s = time.monotonic(), time.process_time()
     for k in range(1, steps + 1):
         h.helicsPublicationPublishDouble(output, x)
         h.helicsFederateRequestTime(unit, k * STEP_S)
         x = advance(x, UNCONNECTED_INPUT if source is None else h.helicsInputGetDouble(source))
-    reports.put((lag.name, x, start_s, time.monotonic()))
+    reports.put((lag.name, x, start_s, time.monotonic(), time.process_time() - used_s))
     h.helicsFederateDisconnect(unit)
 
 
@@ -121,14 +122,20 @@ def run(example: Example) -> Timing:
     )
     if not h.helicsBrokerIsConnected(broker):
         raise SystemExit("the HELICS broker did not start")
-    ready, reports, port = context.Barrier(len(lags)), context.Queue(), listener.getsockname()[1]
+    ready, reports, port = context.Barrier(len(lags) + 1), context.Queue(), listener.getsockname()[1]
     processes = [context.Process(target=relay, args=(listener, broker_port, round_trip_ms / 2000))]
+    if not round_trip_ms:
+        processes, port = [], broker_port
     processes += [context.Process(target=federate, args=(lag, steps, port, ready, reports)) for lag in lags]
     try:
         for process in processes:
             process.start()
         patience_s = 60 + steps * (5 + 4 * round_trip_ms) / 1000
-        names, values, starts, ends = zip(*(reports.get(timeout=patience_s) for _ in lags), strict=True)
+        ready.wait(patience_s)
+        used_s = time.process_time()
+        reported = [reports.get(timeout=patience_s) for _ in lags]
+        names, values, starts, ends, cpus_s = zip(*reported, strict=True)
+        cpu_s = sum(cpus_s) + time.process_time() - used_s
         h.helicsBrokerWaitForDisconnect(broker, 10_000)
     finally:
         for process in processes:
@@ -140,4 +147,4 @@ def run(example: Example) -> Timing:
     final_values = dict(zip(names, values, strict=True))
     if final_values != plain_loop(lags, steps):
         raise SystemExit("HELICS's final values differ from the local loop")
-    return Timing(max(ends) - min(starts), final_values)
+    return Timing(max(ends) - min(starts), final_values, cpu_s)

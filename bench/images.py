@@ -21,7 +21,7 @@ from pathlib import Path
 import tomli_w
 
 from bench.recovery import POLL_S, s3_vault
-from bench.support import arguments, machine
+from bench.support import add_hold, arguments, machine
 from convoy import Client
 from convoy.fleet.fleet import Fleet
 from convoy.wire.messages.status import RunStatus
@@ -45,7 +45,8 @@ def measure(lab: Lab, options: argparse.Namespace, settings: dict[str, object]) 
     case, steps, small = options.case, options.steps, 300 * (options.case == "crowd")
     is_large, is_open = case == "large", case == "open"
     step = WORK % options.work + LOG * (not (is_open or options.pure)) + STIR * is_large
-    lab.fmu("m", [Y], xml={"saves": is_open}, leave=FILL * is_large, step=step)
+    gate = lab.gate(options.at) if options.hold else None
+    lab.fmu("m", [U, Y] if gate else [Y], xml={"saves": is_open}, leave=FILL * is_large, step=step)
     lab.fmu("small", [U, Y], xml={"saves": False}, step="R[2] = R[1];")
     lab.fmu("echo", [U, Y], supplier="t", step="R[2] = R[1];")
     text = tomli_w.dumps(settings).replace("\n[", "\n[suppliers.SUPPLIER.")
@@ -56,8 +57,9 @@ def measure(lab: Lab, options: argparse.Namespace, settings: dict[str, object]) 
     units = {"a": "m", "b": "t/echo"} | {f"c{number}": "small" for number in range(small)}
     wires = [("a.y", f"{name}.u") for name in units if name != "a"]
     with Client(lab.dir / "profile.toml") as client:
-        run = lab.submit(lab.scenario("run", units, wires, step=1, stop=steps))
-        while _soon_step(client.run(run)) < options.at:
+        more = gate.unit("a.u") if gate else ""
+        run = lab.submit(lab.scenario("run", units, wires, step=1, stop=steps, more=more))
+        while not (gate.reached(client.run(run)) if gate else _soon_step(client.run(run)) >= options.at):
             time.sleep(4 * POLL_S)
         if not options.second:
             nodes.start("s-2")
@@ -66,6 +68,8 @@ def measure(lab: Lab, options: argparse.Namespace, settings: dict[str, object]) 
         status, began_s = client.run(run), time.monotonic()
         nodes.kill(host := status.units["a"].host)
         shutil.rmtree(lab.dir / f"nodes/{host}/data", ignore_errors=True)
+        if gate:
+            gate.release()
         lost = {name for name, unit in status.units.items() if unit.host == host}
         cost_ms = 1e3 * (status.units["a"].step_cost_s or 0)
         print(f"{len(lost)} units die at step {status.saved_step}; the first takes {cost_ms:.2f} ms a step")
@@ -101,6 +105,7 @@ def main() -> None:
     parser.add_argument("--pure", action="store_true", help="keep no log, so that images are pure")
     parser.add_argument("--second", action="store_true", help="have the second host there all along")
     parser.add_argument("--replay", action="store_true", help="take no snapshots of either kind")
+    add_hold(parser)
     options = parser.parse_args()
     print(machine())
     is_open = options.case == "open"

@@ -84,6 +84,7 @@ def main() -> None:
     parser.add_argument(
         "--link-mbit-s", type=float, help="cap the first supplier's link: the night's voltcell"
     )
+    parser.add_argument("--solver", choices=["own", "convoy"])
     parser.add_argument("--no-scouts", action="store_true")
     parser.add_argument("--alone", action="store_true", help="then time the batch's slowest run by itself")
     parser.add_argument("--runs-to", type=Path, help="write each run's last status to this JSON file")
@@ -91,6 +92,8 @@ def main() -> None:
     options = parser.parse_args()
     example = make(options.example, options.runs, options.steps, options.seed)
     example.brokers = options.brokers or example.brokers
+    for scenario in example.scenarios:
+        scenario.solver = options.solver
     if options.link_mbit_s:
         name, supplier = next(iter(example.suppliers.items()))
         example.suppliers[name] = replace(supplier, link_mbit_s=options.link_mbit_s)

@@ -1,14 +1,15 @@
 """Convoy beside HELICS, with 16 units at 60 ms, and Convoy alone on loops with declared delays.
 
-    python -m bench peers [ring] [chain] [delays] [delayed] [--seed S]
+    python -m bench peers [ring] [chain] [near] [delays] [delayed] [--seed S]
 
-`ring` and `chain` need `pip install -e .[bench]`.
+`ring`, `chain` and `near` need `pip install -e .[bench]`.
 Convoy saves every row on three brokers, and every result is checked bit for bit against
 `convoy reference`. Its times run from starting `convoy submit` to seeing the last row saved.
 HELICS's leave out start-up, and it records nothing. The exit status is 1 if a target is missed.
 """
 
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import partial
 
 from bench.support import Batch, Fleet, arguments, machine, running
@@ -19,6 +20,7 @@ from convoy.examples.write import make
 ROUND_TRIP_S = ROUND_TRIP_MS / 1000
 DELAYS_STEPS = (10, 100, 1000)
 DELAYED_ROUND_TRIPS = 500
+NEAR_STEPS = 20_000
 
 Verdicts = Iterator[tuple[str, bool]]  # each target with its figure, and whether it is met
 
@@ -67,6 +69,19 @@ def chain(seed: int) -> Verdicts:
     yield f"{batch.seconds:.2f} s from submit to saved; at most 10", batch.seconds <= 10
 
 
+def near(seed: int) -> Verdicts:
+    """HELICS alone, on the ring with no delay. Compare `lockstep ring --round-trip-ms 0`."""
+    from bench import helics_peer
+
+    example = make("ring", steps=NEAR_STEPS, seed=seed)
+    example.suppliers = {name: replace(each, round_trip_ms=0) for name, each in example.suppliers.items()}
+    seconds, _, cpu_s = helics_peer.run(example)
+    print(
+        f"  HELICS: {1e6 * seconds / NEAR_STEPS:.0f} us a step, with {1e6 * cpu_s / NEAR_STEPS:.0f} us of CPU"
+    )
+    yield from ()
+
+
 def delays(seed: int) -> Verdicts:
     for delay_steps in DELAYS_STEPS:
         example = make("ring", steps=delay_steps * DELAYED_ROUND_TRIPS, seed=seed)
@@ -87,7 +102,7 @@ def delayed(seed: int, steps: int | None = None) -> Verdicts:
 
 
 def main() -> None:
-    benchmarks = {benchmark.__name__: benchmark for benchmark in (ring, chain, delays, delayed)}
+    benchmarks = {benchmark.__name__: benchmark for benchmark in (ring, chain, near, delays, delayed)}
     parser = arguments(__doc__)
     parser.add_argument("names", nargs="*", metavar="|".join(benchmarks), help="all, if none is named")
     parser.add_argument("--seed", type=int, default=1)

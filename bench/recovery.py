@@ -18,6 +18,7 @@ The figures in the docs are from these, each with --no-scouts, and confined by `
 import argparse
 import runpy
 import socket
+import sys
 import tempfile
 import threading
 import time
@@ -34,15 +35,19 @@ import msgspec
 import numpy as np
 import tomli_w
 
-from bench.support import Fleet, arguments, machine, running
+from bench.support import Fleet, add_hold, arguments, machine, scratch_folder
 from convoy.client.api import Client
 from convoy.examples.layout import Example
-from convoy.examples.write import make
+from convoy.examples.write import make, save
 from convoy.fleet.fleet import Fleet as Nodes
 from convoy.wire.link.route import split_address
 from convoy.wire.messages.status import RunStatus
 
+sys.path.append(str(Path(__file__).parents[1] / "tests"))
+from support.gate import Gate
+
 SUPPLIER = "voltcell"
+HELD_INPUT = "pack.auxiliary_current"  # fed by the gate, as a unit that has ended is not rebuilt
 HEAVY = ("heavy", "snapshots")
 RUNS = {"host": 16, "crowded": 150, "heavy": 24, "snapshots": 24}
 LINK_BYTES_S = 200e6 / 8
@@ -84,9 +89,24 @@ class Tap:
             sink.shutdown(socket.SHUT_WR)
 
 
+@contextmanager
+def running(example: Example, held_at: int | None, *feeds: str) -> Iterator[tuple[Fleet, Gate | None]]:
+    """The example's fleet. With `held_at`, also a gate that feeds these inputs and stops each run there."""
+    for scenario in example.scenarios if held_at else ():
+        scenario.connections = [each for each in scenario.connections if each.target not in feeds]
+    with scratch_folder() as folder:
+        fleet = Fleet(folder, save(example, folder))
+        if gate := Gate(folder, held_at) if held_at else None:
+            gate.join(fleet.scenarios, *feeds)
+        with fleet.up():
+            yield fleet, gate
+
+
 class Night:
-    def __init__(self, fleet: Fleet, client: Client, scouts: bool, crowded: bool) -> None:
-        self.nodes, self._fleet, self._client = Nodes(fleet.directory), fleet, client
+    def __init__(
+        self, fleet: Fleet, client: Client, scouts: bool, crowded: bool, gate: Gate | None = None
+    ) -> None:
+        self.nodes, self._fleet, self._client, self._gate = Nodes(fleet.directory), fleet, client, gate
         self.spare_hosts = [node.name for node in self.nodes.status(SUPPLIER)[1:]] if crowded else []
         if self.spare_hosts:
             self.nodes.kill(*self.spare_hosts)
@@ -104,6 +124,12 @@ class Night:
         while not condition(runs := self.runs()):
             time.sleep(5 * POLL_S)
         return runs
+
+    def release(self) -> None:
+        """Lets the runs go on, if they are still held."""
+        if self._gate:
+            self._gate.release()
+            self._gate = None
 
     def times_s(self, began_s: float, ids: set[str], reached: Callable[[RunStatus], bool]) -> list[float]:
         """When each of these runs was first seen to have reached something."""
@@ -126,7 +152,8 @@ class Night:
 
 
 def show(what: str, seconds: list[float]) -> None:
-    print(f"{what}: median {median(seconds):.2f}, worst {max(seconds):.2f} s of {len(seconds)}", flush=True)
+    figures = seconds and f"median {median(seconds):.2f}, worst {max(seconds):.2f} s of {len(seconds)}"
+    print(f"{what}: {figures or 'none'}", flush=True)
 
 
 def cut_supplier(night: Night) -> None:
@@ -154,8 +181,12 @@ def cut_supplier(night: Night) -> None:
     print(f"{sum(len(run.recoveries) for run in runs)} units were rebuilt")
 
 
+def step_of_death(steps: int) -> int:
+    return steps * 5 // 6
+
+
 def kill_host(night: Night) -> None:
-    runs = night.until(lambda runs: median(run.saved_step or 0 for run in runs) >= runs[0].steps * 5 // 6)
+    runs = night.until(lambda runs: median(r.saved_step or 0 for r in runs) >= step_of_death(runs[0].steps))
     runs = [run for run in runs if run.state == "running"]
     units = Counter(u.host for run in runs for u in run.units.values() if u.model.startswith(SUPPLIER))
     host, count = units.most_common(1)[0]
@@ -172,6 +203,7 @@ def kill_host(night: Night) -> None:
         night.nodes.wait_ready(*night.spare_hosts)
     began_s = time.monotonic()
     night.nodes.kill(str(host))
+    night.release()
 
     def saves(run: RunStatus) -> bool:
         # A group that was moving away as its host died is listed as a move.
@@ -241,7 +273,10 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-scouts", action="store_true")
     parser.add_argument("--replay", action="store_true", help="switch exact_state off")
+    add_hold(parser)
     options = parser.parse_args()
+    if options.hold and kill_host not in faults[options.fault]:
+        parser.error("--hold is for the death of a host")
     print(machine())
     example = example_for(options)
     description = tomllib.loads(example.fleet_text())
@@ -255,9 +290,11 @@ def main() -> None:
             s3 = description["suppliers"][SUPPLIER]["s3"]
             tap = Tap(s3["endpoint"])
             s3["endpoint"], faults["snapshots"] = tap.endpoint, [partial(watch_link, tap)]
-        fleet = stack.enter_context(running(example))
+        held_at = step_of_death(example.steps) if options.hold else None
+        fleet, gate = stack.enter_context(running(example, held_at, HELD_INPUT))
         client = stack.enter_context(Client(fleet.profile))
-        night = Night(fleet, client, not options.no_scouts, options.together or options.fault == "crowded")
+        is_crowded = options.together or options.fault == "crowded"
+        night = Night(fleet, client, not options.no_scouts, is_crowded, gate)
         for fault in faults[options.fault]:
             fault(night)
         night.check()

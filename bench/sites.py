@@ -90,6 +90,5 @@ def main() -> None:
                 lose(fleet, short, night, kind, f"site-{index + 1}", finished)
             client.cancel(night.batch)
             for run, file, scenario in zip(night.runs(), fleet.scenarios, example.scenarios, strict=True):
-                file.write_text(scenario.text(run.saved_step or 1))
-                fleet.check_saved(client, run, file)
+                fleet.check_saved(client, run, file, scenario)
     print("every saved row equals the reference")

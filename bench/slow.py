@@ -7,6 +7,7 @@ Every saved row is checked.
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from math import nan
 
 from bench.support import add_program, arguments, machine, running
 from convoy.client.api import Client
@@ -55,11 +56,11 @@ def main() -> None:
                     if each.slow:
                         named_s.setdefault(each.name, round(time.monotonic() - began_s, 1))
                 time.sleep(0.25)
-            shares = [now / then for now, then in zip(paces(), before, strict=True)]
+            shares = [now / then for now, then in zip(paces(), before, strict=True) if then]
             for each in held:
                 each.result()
         print(f"{len(theirs)} runs of {victim}, at {min(before):.1f} steps a second; named slow: {named_s}")
-        print(f"the slowest has {min(shares):.0%} of its pace")
+        print(f"the slowest has {min(shares, default=nan):.0%} of its pace")
         client.cancel(batch)
         for run, scenario in zip(client.status(batch), fleet.scenarios, strict=True):
             fleet.check_saved(client, run, scenario)

@@ -32,7 +32,7 @@ import psutil
 import pyarrow.parquet
 
 from convoy.client.api import Client
-from convoy.examples.layout import Example
+from convoy.examples.layout import Example, Scenario
 from convoy.examples.write import save
 from convoy.wire.messages.status import RunStatus
 
@@ -54,6 +54,14 @@ def add_program(parser: argparse.ArgumentParser) -> None:
         type=lambda path: [str(Path(path).absolute())],
         default=THIS_CONVOY,
         help="measure another installation, such as a release, on this checkout's examples",
+    )
+
+
+def add_hold(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--hold",
+        action="store_true",
+        help="hold the runs at a step until the fault, so that short ones cannot end first; not for figures",
     )
 
 
@@ -112,6 +120,7 @@ class Fleet:
     program: Sequence[str] = THIS_CONVOY
     deployed_profile: Path | None = None  # of a cluster that stands in for the fleet
     references: Path | None = None  # a folder in which they are kept, so that each is computed once
+    overlays: Sequence[str] = ()  # that references get by --set
 
     @property
     def directory(self) -> Path:
@@ -156,7 +165,8 @@ class Fleet:
         return self._table(lambda path: self.client("results", run["id"], "--partial", "-o", path))
 
     def reference(self, scenario: Path) -> pyarrow.Table:
-        write = partial(self.convoy, "reference", scenario, "--models", self.folder / "models", "-o")
+        sets = [f"--set={each}" for each in self.overlays]
+        write = partial(self.convoy, "reference", scenario, *sets, "--models", self.folder / "models", "-o")
         if self.references is None:
             return self._table(write)
         if not (path := self.references / f"{scenario.stem}.parquet").exists():
@@ -183,17 +193,33 @@ class Fleet:
             if faults := list(filter(None, pool.map(fault, runs))):
                 raise SystemExit("\n".join(faults))
 
-    def check_saved(self, client: Client, run: RunStatus, scenario: Path) -> None:
-        """As `check`, for the rows that a cancelled run has saved."""
+    def check_saved(self, client: Client, run: RunStatus, file: Path, long: Scenario | None = None) -> None:
+        """As `check`, for the rows that a cancelled run has saved, if any.
+
+        Give the file's scenario as `long` if its whole reference would take too long. The file is then
+        rewritten to end with the saved rows, or after one step, as no scenario can be shorter.
+        """
         saved = client.result(run.id, partial=True).table()
-        if difference := first_difference(saved, self.reference(scenario).slice(0, saved.num_rows)):
+        if long:
+            file.write_text(long.text(max(saved.num_rows - 1, 1)))
+        if difference := first_difference(saved, self.reference(file).slice(0, saved.num_rows)):
             raise SystemExit(f"{run.name} differs from the reference: {difference}")
 
-    def pin(self, role: str, cores: Sequence[int]) -> None:
-        """Confines every broker or every host, and whatever they start later, to these cores."""
-        for pid in [pid for node in self.nodes() if node["role"] == role for pid in node["pids"]]:
+    def pin(self, who: str, cores: Sequence[int]) -> None:
+        """Confines a node or all of a role, and whatever they start later, to these cores."""
+        chosen = [node for node in self.nodes() if who in (node["role"], node["name"])]
+        for pid in [pid for node in chosen for pid in node["pids"]]:
             for thread in psutil.Process(pid).threads():
                 os.sched_setaffinity(thread.id, cores)
+
+
+def wait_until_saving(client: Client, batch: str, runs: int | None = None) -> None:
+    """Until so many of its runs, or all, have saved a step or ended. No fixed wait is sure to do."""
+    while True:
+        began = [(run.saved_step or 0) > 0 or bool(run.ended_at) for run in client.status(batch, brief=True)]
+        if sum(began) >= (runs or len(began)):
+            return
+        time.sleep(0.2)
 
 
 def first_difference(result: pyarrow.Table, expected: pyarrow.Table) -> str | None:

@@ -21,11 +21,10 @@ from itertools import cycle, islice
 from statistics import median
 from typing import Any, NamedTuple
 
-from bench.recovery import Night, all_finished, all_stepping, cut_supplier
-from bench.support import Fleet, arguments, machine, running
+from bench.recovery import Night, all_finished, all_stepping, cut_supplier, running
+from bench.support import Fleet, add_hold, arguments, machine
 from convoy.client.api import Client
 from convoy.examples.write import make
-from convoy.fleet.fleet import Fleet as Nodes
 from convoy.wire.messages.requests import BrokerList, GetBrokers
 from convoy.wire.messages.status import ENDED
 
@@ -33,6 +32,7 @@ CURES = {"kill": "start", "cut": "heal", "pause": "resume"}
 LOGGED = {"run taken over": "opened", "run saves again": "saved"}
 STAGES = (*LOGGED.values(), "shown", "shown again")
 POLL_S = 0.05
+HELD_AT = 60  # just after the step that `all_stepping` waits for
 REST_S = 2.0  # after a broker is up again; until then some may still take it for dead
 
 
@@ -83,7 +83,8 @@ def read_notes(fleet: Fleet) -> list[Note]:
     return sorted(notes, key=lambda note: note.at_s)
 
 
-def strike(nodes: Nodes, client: Client, batch: str, kind: str, broker: str) -> Fault:
+def strike(night: Night, client: Client, kind: str, broker: str) -> Fault:
+    nodes, batch = night.nodes, night.batch
     waiting = {run.id for run in client.status(batch) if run.master == broker and run.state == "running"}
     pid = nodes.status(broker)[0].pids[0]  # finding it can take a second, which is no part of the outage
     fault = Fault(kind, broker, time.time())
@@ -91,6 +92,7 @@ def strike(nodes: Nodes, client: Client, batch: str, kind: str, broker: str) -> 
         nodes.cut(broker)
     else:
         os.kill(pid, signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
+    night.release()
     while waiting:
         for run in client.status(batch):
             if run.state in ENDED and run.master == broker:
@@ -140,19 +142,20 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-scouts", action="store_true")
     parser.add_argument("--cut-supplier", action="store_true")
+    add_hold(parser)
     options = parser.parse_args()
+    if options.hold and (options.cut_supplier or not options.faults):
+        parser.error("--hold is for the first fault of a broker")
     print(machine())
     example = make("night", options.runs, options.steps, options.seed)
-    with running(example) as fleet, Client(fleet.profile) as client:
+    held_at = HELD_AT if options.hold else None
+    with running(example, held_at) as (fleet, gate), Client(fleet.profile) as client:
         brokers = cycle(node["name"] for node in fleet.nodes() if node["role"] == "broker")
-        night = Night(fleet, client, not options.no_scouts, crowded=False)
+        night = Night(fleet, client, not options.no_scouts, crowded=False, gate=gate)
         night.until(all_stepping)
         if options.cut_supplier:
             cut_supplier(night)
-        faults = [
-            strike(night.nodes, client, night.batch, kind, next(brokers))
-            for kind in islice(cycle(CURES), options.faults)
-        ]
+        faults = [strike(night, client, kind, next(brokers)) for kind in islice(cycle(CURES), options.faults)]
         night.until(all_finished)
         report(faults, read_notes(fleet))
         night.check()

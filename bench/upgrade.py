@@ -46,6 +46,8 @@ def roll(program: str, first: str, steps: int, seed: int, folder: Path) -> None:
         os.environ["CONVOY_PROFILE"] = str(fleet.profile)
         old("submit", folder / "scenarios")
         time.sleep(4)
+        while any((run["saved_step"] or 0) < 1 for run in json.loads(old("status", "--json"))["runs"]):
+            time.sleep(0.5)
         saved = Counter[str]()
         for node in sorted(fleet.status(), key=lambda node: f"{node.role}s" != first):
             upgrade(fleet, node.name)

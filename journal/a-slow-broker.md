@@ -24,4 +24,21 @@ Against other sites the 15 ms are 150, as those may simply be nearer. A slow bro
 
 **A wrong guess.** We took the peers' figures for fresh. Links that no run needs rest, so an idle peer would vouch for hosts that have since become busy. A broker that suspects itself now has its peers watch them.
 
+## A slow disk
+
+Hosts do not feel a slow disk, so that rule missed it. With one broker's fsyncs at 1 s, a submission waited for it wherever it was the directory's master, the new run's master, or the broker that the client had picked.
+
+A broker now also gives way if the median of its last five commits takes 0.4 s, and four times the longest of those of most brokers. Holding its median against their longest keeps disks that all slow down together from singling out the first to notice.
+A slow broker of either kind turns a request away if the client says that it has a choice. The client asks it again if no other answers, so it still serves whoever reaches it alone.
+
+Seconds until a submission of 1 or 30 tiny runs was accepted, by a new client each time. Each of three brokers in turn had the slow disk, for seven submissions, in three fleets of each version by turns. One result of each was checked.
+
+| | Before: median, worst | After |
+| --- | --- | --- |
+| No fault | 0.18, 0.54 | 0.21, 0.53 |
+| The first submission after the disk slowed | 2.1, 6.2 | **3.1, 7.2** |
+| Every later one | 5.8, 14.9 | 0.14, 0.98 |
+
+Those brokers were idle, and a disk shows that it is slow only once it has been written to. So the first submission pays for finding out. Writing just to measure would end that, but an idle broker would never leave its disk alone.
+
 **Not built.** A broker that is slow only towards its peers is not noticed, as no step waits for those.

@@ -47,6 +47,15 @@ Brokers' own listings need no proof, as they only write again what seems to be m
 
 We had assumed that `prune` may believe the brokers. A reviewer put brokers and hosts back to a snapshot, and not the archive. They had forgotten a `keep`, and `prune` removed that batch (bug 4244), even while it reported newer batches that they did not know.
 0.6.0 had caught that by a mark in the archive, which we had deleted with the rest. Now each change of a `keep` adds a file, and `prune` removes nothing while any archive holds a batch, tombstone or mark that the cluster does not know.
-The price is that a stray clone can block pruning, until its files are moved out. A change of the retention leaves no such file yet (bug 4246).
+The price is that a stray clone can block pruning, until its files are moved out.
 
-The same reviewer had a trial recovery `adopt` the real cluster's old batches, and prune them (4240). `adopt` now refuses batches that name another cluster.
+The retention had the same hole (4246). The directory now compares the retention in force before and after each entry, and any difference leaves a mark, so a vouching does too. Two simpler ways lose data:
+
+- Marks that only count changes, or name the setting. Brokers that had let a batch expire knew the mark again once somebody repeated the change, which is what our own advice said to do. A `keep` of a batch that had lost its rows did the same. So a mark names its request.
+- Only refusing to prune. The recovery that prune then asks for honoured the wrong expiry's tombstone. So an expiry says how many changes its brokers knew, and counts only if that is all of them, or if a prune has confirmed it.
+
+What expired just before an honest change, and was not yet pruned, thus comes back in a recovery. So does a batch that one history deleted and a forgetful one let expire. Both err towards keeping.
+Reading all archives before each expiry would prevent the wrong expiry itself, but a dead archive would then stop the retention. That was not built.
+
+The same reviewer had a trial recovery `adopt` the real cluster's old batches, and prune them (4240). `adopt` then refused batches that name another cluster.
+That took silence for consent: indexes from before 0.6.0 name none, and a test lost their files in the same way (4248). Now each batch needs proof. Its index names this cluster, or the running cluster accepted it itself, and not by a recovery.

@@ -5,7 +5,7 @@
 ## The problem
 
 A step that is shown as saved must be right, and must stay. Rows after an image were saved at once, and [were not always right](bugs/884-an-image-that-goes-wrong-late.md).
-But the brief also says that a late death must not restart a run, and an audit from step 0 is such a restart, unless a copy from step 0 is close behind already.
+But a late death must not restart a run either, and an audit from step 0 is such a restart, unless a copy from step 0 is close behind already.
 
 ## Options
 

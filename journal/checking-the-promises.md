@@ -147,7 +147,7 @@ with no final status for one in which nothing survived, and should say that it i
 
 ## A third check
 
-A third model, which had written none of the product, listed the promises of the design, the contract, the README and
+A third model, which had written none of the product, listed the promises of the design, the README and
 `docs/`, and set them against the 15 rules. It read the product's code only afterwards, to drive it and to explain failures.
 
 | Promise | Before | Now |

@@ -36,7 +36,7 @@ Three bugs had one cause: most groups were computed a second time only after the
 
 ## Why the rest cannot be closed
 
-- Take two hosts with the default vault, and let one die late. Only one computation survives. Either saving waits for a new one from step 0, which the brief rules out, or rows are saved that were computed once.
+- Take two hosts with the default vault, and let one die late. Only one computation survives. Either saving waits for a new one from step 0, which our aims rule out, or rows are saved that were computed once.
 - With one seat there is never a second instance. A model with no images would have to throw its only state away for each comparison.
 - A group of under 1.2 s could have an early copy. It would double the instances of the very batches that have hundreds on a host, to guard about a second of CPU each.
 

@@ -7,7 +7,7 @@ A review of 7361b0ec found six places where one page promised what another took 
 | `guarantees` said that no fault fails a run, and that partial rows are exact. `snapshots` let a wrong image fail the run, and no known issue said so. | Fixed in the code (884). No row after an impure image is saved before its audit. The exception is gone from `snapshots`. |
 | `sites` said that results are read and runs save within 10 s of a site's loss. `guarantees` shut customers out if another broker then paused with no host up. | Both stand. The pause is a second fault, and the wait is known issue 239, with a test. `sites` now points to it. |
 | `guarantees` said that no promise depends on timing or clocks, and that every stall ends. But computing twice depends on clocks (661), and a long outage fails a run (158). | The promise stands, and says that these are known issues. 158 was narrowed, and 661 is argued to have no fix. The stalls that do not end are 201, 245, 352, 438 and 2452. All have tests. |
-| `archive` said that all works as before. `supplier` said that `host replay` fails for an archived run. | Fixed in the code (2425). Runs that older builds archived are a [limit](../docs/known-issues.md#what-older-builds-left). |
+| `archive` said that all works as before. `supplier` said that `host replay` fails for an archived run. | Fixed in the code (2425). Runs that older builds archived are a [limit](../CHANGELOG.md#what-older-releases-left). |
 | The [list of promises](promise-list.md) had words for S4, S6, S9, F10 and T6 that the manual lacked. It counted G4 and S5 as held despite 884, and seemed to cite expected failures for B10, T2 and T3, which it called held. | S4 holds again, but for pure images, which need no audit. S6 is about a model's own saved state, as S10 says. S9 gives both orders. T6's two seconds are back in the manual, and F10's code [names the master on purpose](strict-checks.md#promises). 884 is fixed, and G4 lists bug 20. The three rows cite passing tests of fixed bugs, which the legend now says. |
 | `testing` said to fix the system and not the test, but tests had been changed instead. | The rule stands. Those tests were [made strict again](strict-checks.md), and later changes are [listed with their checkers](state-of-bugs.md#tests-and-rules-that-were-replaced). |
 

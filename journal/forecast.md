@@ -99,7 +99,7 @@ now will have the hosts to itself later, and a forecast of each run alone cannot
 so it had to infer the window's history from one mean, and knew nothing of the window's limits.
 
 **The design** has two halves. The master (today `master/forecast.py`) has the run's history, and reports two paces. It then also knew the window's headroom.
-`client/progress/crowd.py` plays a batch's crowded runs forward together. [The manual](../docs/forecast.md#how-it-forecasts) has the rules.
+`client/progress/crowd.py` plays a batch's crowded runs forward together. [The manual](../docs/speed.md#how-it-forecasts) has the rules.
 
 **The method.** A forecast changes nothing in a run, so one recording serves every design: `experiments/forecast_trace.py` records
 statuses, and `experiments/forecast_score.py` scores them. For tuning, the master also wrote its headroom and lag into the status, and a
@@ -250,7 +250,7 @@ the time that the second will take after the last row (`repeating_s`).
 Runs that share a busy broker or host are forecast together, as each that ends leaves its share to the rest. A queued run
 takes the place that is free first. A stalled run has no forecast.
 
-[Performance](../docs/performance.md#forecasts) has the measured errors. A forecast extrapolates a pace. So it foresees no faults or other batches, and:
+[Performance](figures/before-0.7.0.md#forecasts) has the measured errors. A forecast extrapolates a pace. So it foresees no faults or other batches, and:
 
 - is rough for a run that reaches its tenth within about ten seconds, or whose pace changes along its route;
 - can be far too late while one run crosses a stretch in which its scouts gain little;

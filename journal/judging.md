@@ -123,4 +123,4 @@ No row goes to the client. Each broker's *judge*, a process at low priority, fol
 signal, so a changed check reads few rows. A run with no check or figure is noted after its end, if it has 16,384 steps or more.
 
 Notes are only a cache. Without them, as for a new `minus` or a new signal's plot, a report
-[takes longer](../docs/performance.md#the-evening-and-the-morning) and says the same.
+[takes longer](figures/before-0.7.0.md#the-evening-and-the-morning) and says the same.

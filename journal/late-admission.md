@@ -123,3 +123,8 @@ The directory orders every step of a waiting run, with pauses, cancellations and
 | ended | It repeats the log's last record, so that `status` can count. An override voids that, and the logs are read again. |
 
 If an override undoes an admission, the log is found and kept. Until every broker has said what it holds, nothing is admitted.
+
+## Another's run behind 100,000, measured again
+
+On separate machines, one had taken 13 s against 5 alone. At `7afa52c6`, `bench backlog` on three busy cores gave a colleague's tiny run 1.3 and 1.8 s, against 0.8 and 1.1 s alone.
+So nothing was changed. That is not the same case: its runs are tiny, and both are of one company.

@@ -12,7 +12,7 @@ Restored *disks* do show: the witnesses in memory are gone, so the brokers wait 
 | Case | It is the same as | So a fix would |
 | --- | --- | --- |
 | All brokers' machines go back with their memory, and no host or client that has a later receipt reaches them | All brokers were paused at that moment, and nothing happened since | Shut customers out after every such pause, until most hosts dial. It still would not notice if those went back too. The first later receipt that anyone shows halts the brokers as it is. |
-| All stores *and credentials* go back by less than the second between two receipts | All brokers lost power that second earlier | Count a step as saved only once most hosts of all suppliers have fsynced a receipt for it. One supplier's outage would then stall every other's runs, which the brief forbids. |
+| All stores *and credentials* go back by less than the second between two receipts | All brokers lost power that second earlier | Count a step as saved only once most hosts of all suppliers have fsynced a receipt for it. One supplier's outage would then stall every other's runs, which the guarantees forbid. |
 
 Either takes an operator who restores every broker at once. The rows of the second case are computed again, to the same bits, and a client that was granted a change has a receipt for it at once.
 

@@ -125,7 +125,7 @@ steps of runs that it has just taken over.
 **Placement.** Masters place their groups in the same instant, and cannot see each other's choices. So the broker that accepts a batch
 deals its groups out, the costliest first, each to the emptiest host. A dead host's groups each get the emptier of two drawn by lot.
 
-**Moves.** A new copy catches up, from an image if there is one, while the old one works, and then takes over. A host loses all its groups if it is draining. One that lags
+**Moves,** until [one rule](one-scheduler.md) replaced these. A new copy catches up, from an image if there is one, while the old one works, and then takes over. A host loses all its groups if it is draining. One that lags
 2.5 times as much as the others for 4 s without more work loses groups until that is 1.25 times. It gets none for 2 minutes, and then a few at a time while it keeps up. One that stays 1.1 times as busy as the mean loses
 the fewest groups that make up the excess, once their replays are worth it.
 

@@ -45,6 +45,20 @@ A run's fullest version wins: finished, then one that failed for a disputed row,
 A store now names its cluster. That picks the archive's folder, so a trial's tombstones are not read, and it keeps a new broker from starting on the old data, with the old tokens.
 Stores of 0.6.0 name none, and are related by their first epoch or a shared batch.
 
+## Closings
+
+At first none crossed, and each host stated its own again. But a closed build was then served until its closer had moved, and for good if that host had dropped it (bug 4247).
+
+| Option | Why not, or why |
+| --- | --- |
+| Only the stores carry them | An archive has none, and a backup lacks the newer ones. |
+| Only hosts carry what they have heard | A host that was down, emptied or never upgraded has heard nothing. |
+| Hold every build until `reopen` | Every supplier would run `reopen --all`, which opens the closed build too. |
+| Take only the newest knowledge | Positions of two branches do not say which is newer. |
+| **Inherit all that any store or any moving host knows, each closing once** | Chosen. A closing keeps its host's name, so the same edit lifts it. |
+
+A stale source can bring back a limit that was lifted in the old cluster, which costs one `reopen`. A closing that no store and no moved host has seen holds from when its host moves, as with a host that is cut off.
+
 ## What the tests found
 
 - **Nobody could move under their old name.** Brokers took every batch's submitter, and every host that a log names, for a member whose key the register lacked. The simulator has no enrolment, so only the test on real processes showed it.
@@ -65,5 +79,5 @@ On one core, from three stores into three:
 
 These are single runs on a shared machine, with synthetic records. Memory does grow with the number of archived runs, as their statuses are held.
 
-Everybody must be invited again. A closing that only a host which never moves had made is forgotten. Snapshots were signed under the old root, so units replay from step 0.
+Everybody must be invited again. Snapshots were signed under the old root, so units replay from step 0.
 A log whose head is damaged in every store is reported as lost, though its records may be intact: without the head, nothing says which of them were cut off.

@@ -14,6 +14,15 @@ DuckDB reads it in the tests.
 **Memory.** Peak memory of writing 30 columns of random numbers, for 180,000, 900,000 and 2,700,000 rows: Parquet 133,
 150 and 166 MB; MDF4 247, 263 and 262 MB; CSV 119 and 133 MB (the longest was not run).
 
+For 0.7.0 the manual says again that memory hardly grows with the rows. That had been left out of 0.6.0's, and we found no record of why, so we measured it
+with [export_memory.py](experiments/export_memory.py), once each. Ten times the rows cost at most a fifth more, so no code changed.
+
+| Peak, MB | 30 columns: 180,000 rows | 1,800,000 | 400 columns: 20,000 rows | 180,000 |
+| --- | --- | --- | --- | --- |
+| Parquet | 157 | 189 | 171 | 181 |
+| MDF4 | 283 | 316 | 302 | 319 |
+| CSV | 141 | 158 | 177 | 178 |
+
 **The digest.** Hashing saved rows as they lie would be simplest, but their layout depends on how units are grouped, on
 signals that are connected but not kept, and on the room that a host gives to text. The same values would then have
 different digests on a cluster and in the reference. So each column is hashed apart, in its own type and without

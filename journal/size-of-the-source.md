@@ -57,6 +57,69 @@ All of these together come to about 11,300 lines, which would just reach it. The
 
 Only `tune`, MATLAB files, plain HTTP and the archive were never released. Fleets, examples and chaos, at 6,800 lines, could be a second distribution. That would lower the count and leave as much to maintain, so we did not.
 
+## A second look, for 0.7.0
+
+The aim was 88,000 lines, from 90,044, with no documented behaviour lost. **Merging found a few dozen lines again,** and the packages' new explanations cost more.
+
+| Tried | Result |
+| --- | --- |
+| `vulture`, and mypy's types for attributes that nothing reads | One method, one constant and two attributes. |
+| Equal runs of lines, and functions with like syntax trees | Only signatures, imports and the checker's deliberate second opinion. |
+| Reading `client`, `web`, most of `cli`, and the broker's `runs` and `upkeep`: about 15,000 lines | The end of an unled run, the double survey of logs, the options of `result`, and a second LRU cache were each written twice. A wait for confirmed rows had no case left. |
+| Code for older programs in those packages and in `scenario` | All that is left reads stored data: overrides in old directories, and the units and numbers of old plans. |
+| pyelftools 0.33 for `fmi/package/elf.py` | Rejected. It read the same symbols and as many relocations, but took 155 to 226 ms for libc against 5 to 7, and 357 to 445 ms for libstdc++ against 11 to 17 (CPU time, three turns), and 45 ms to import. It edits nothing, so our patches would still need the offsets. |
+| `pyarrow.csv` for sheets | Rejected. The standard `csv` already splits the cells, and our lines find the header and what is ambiguous. pyarrow refuses a short row and `1, "x,y"`. It reads `"x"y` as `xy`, and an unclosed quote as one cell with all later rows, with no error. |
+
+So only a feature can pay for a feature. `convoy tune` (1,850 lines) and raw CAN frames (470) are the largest that could go. Negotiating capabilities has an empty set today, but without it every new field would make all companies upgrade together.
+
+## A third look, at the end of 0.7.0
+
+The aims were 88,000 lines of Python and 13,000 of C. **We missed them by 8,300 and 1,800.** `convoy tune` went, and five features came. These counts are of `de565080`, by `wc -l`. A quarter of the Python is blank lines and imports.
+
+| Package | Python | At 0.6.0 | C | At 0.6.0 |
+| --- | --- | --- | --- | --- |
+| `broker` | 17,760 | 16,640 | | |
+| `scenario` | 14,110 | 12,390 | | |
+| `master` | 11,590 | 9,420 | 1,580 | 1,260 |
+| `host` | 10,610 | 9,840 | 810 | 350 |
+| `fmi` | 9,250 | 8,650 | 8,830 | 7,090 |
+| `wire` | 6,710 | 6,740 | 1,100 | 920 |
+| `client`, `cli`, `web` | 11,380 | 12,030 | | |
+| `log` | 3,630 | 3,760 | | |
+| `fleet`, `checker`, `examples` | 7,560 | 7,120 | 1,730 | 1,730 |
+| `within` | 230 | | 680 | |
+| The rest | 3,490 | 3,060 | 50 | 50 |
+| All | 96,310 | 89,660 | 14,780 | 11,400 |
+
+| We looked for | How | Found |
+| --- | --- | --- |
+| Attributes and methods that nothing reads, and structs that nothing builds | mypy's type of every expression | `Stage.reach`. The other candidates that we followed up are decoded, unpacked as tuples, shown as JSON, read by C, or the public API. |
+| Names and modules that nothing imports | Syntax trees | One function and one logger. |
+| C that nothing calls, and commands that Python never sends | Counting names | None. |
+| Logic that stands twice | Equal runs of four lines; equal bodies under other names | One download in the vault. The rest is imports and signatures. |
+| What only tests use | The same searches | About 60 lines, which stay: the validators that the simulators call, three small accessors, and a closed form that the manual names. |
+| Code for older programs | Every mention of a release | None. Each reads what that release stored. |
+
+That saved about 20 lines. Splitting four files of over 500 lines by their jobs, and explaining the larger packages, cost about 200.
+`master/run.py`, `host/copy.py` and two files of `master/copies` are still over 500. Later mends added another 450 lines of Python.
+
+So the aims can be met only by dropping features. These counts are of whole files, and each would take a little more along.
+
+| To drop | Python | C | Users would lose |
+| --- | --- | --- | --- |
+| Chaos runs and their checker | 3,580 | | Checking the promises on their own machines. |
+| The archive | 1,750 | | Results beyond the brokers' disks. |
+| MDF, MATLAB and Excel input, and MAT output | 1,730 | | Tables from anything but CSV. Raw CAN frames are 480 of these. |
+| The examples | 1,640 | 1,370 | The demo and the tutorial. |
+| The dashboard | 1,640 | | Every view in a browser. |
+| SSP import | 1,610 | | Their existing system descriptions. |
+| Coupling within a band | 1,190 | 680 | The only quick night with adaptive solvers. |
+| Branches | 1,080 | | Cheap what-ifs. |
+| Convoy's solver | | 980 | Model-exchange FMUs. |
+
+Python's aim takes four of these, such as chaos, the other file formats, the examples and SSP. That of C takes the examples and one more.
+A second distribution for `fleet`, `checker` and `examples` would leave 88,750 and 13,050, and as much to maintain. We did none of this.
+
 ## The time of the tests
 
 Since changed: see [steady tests](steady-tests.md).

@@ -68,7 +68,7 @@ That depends only on copies that have started, so once those have ended all host
 
 On a fleet with room for four runs, a company with a share of 3 came behind 200 runs of priority 1000. It started its first after 0.8 s, and then 94 to the other's 49.
 
-Later a night of 400 on 256 cores started only 7 runs a second on idle hosts, as a start counted through all the round trips of its initial exchange. It now ends with its first inputs.
+Later a night of 400 on 256 cores started only 7 runs a second on idle hosts, as a start counted through all the round trips of its initial exchange. It then ended with its first inputs, and now [once its models are loaded](tiny-runs.md).
 
 ## Left open
 

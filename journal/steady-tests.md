@@ -23,6 +23,32 @@ What we got wrong:
 
 The chaos tests have no gate. Their customers keep submitting, and their checker would take a hold for a stall.
 
+## Looking for races on purpose
+
+We ran the newer tests of real processes with five workers on three cores. Each second, every broker and host had one chance in eight of being stopped for 0.1 to 0.9 s. Later, a fifth of the jobs in hosts' threads also began up to 1.5 s late.
+
+| Test | What it took for granted | Now |
+| --- | --- | --- |
+| A scout's patience | That a scout takes four steps in 0.18 s. One that is late stops after one. | The step that hangs is the first new one. |
+| The timetable's moment | That no takeover comes while the run is on its way to the gate | One broker |
+| Models that fail on guesses | That the scouts answer before the real steps have passed the first 50 | A twin that made every inexact guess fail was no cure: 3 of 8 runs still met no such guess. |
+
+The second is a flaw of the gate. Its worker waits inside a step, and so cannot send its rows again to a new master. With the master killed at step 13 of 25, the run stayed there until the gate opened. Tests that need both a gate and three brokers still have this race, for the few seconds until the gate is reached.
+
+## Would the checker notice?
+
+We planted errors in Convoy, and ran the tests that compare it with the checker.
+
+| Planted | Caught |
+| --- | --- |
+| A sum keeps only its last term | Yes |
+| A term's factor is off in its last bit | Not at first, as the test model's state lost that bit. The model now shows its inputs, and it is caught. |
+| A sum gets a band | Yes, though first by the reference itself |
+| `within` is 3% too wide | Yes |
+| `within_change` is 30% too wide | Yes. At 3%, no input left the band of the manual. |
+
+No test had pinned the checker's own widths. `test_checker_bands.py` does so to 0.01%, and caught each of six errors planted in the checker.
+
 ## Random streams
 
 All links shared one stream, so one more message moved every later delay. Each link, disk, model and turn of a story now has its own.
@@ -60,3 +86,26 @@ So the time came from the schedule. Twelve workers used under half of the cores,
 These gains are estimates, and none was timed alone. All but the tests of simulators, the log and brokers took 707 s with 16 workers.
 
 We left the seeds as they are, since they cost under a minute of 32 cores. We also left compiling FMUs again, fixed sleeps and fleets that several workers start for one file. By our estimate none costs over half a minute of the whole.
+
+## The whole suite on crowded cores
+
+Reading tests had not stopped single failures, so we ran all but the simulators with 16 workers on 14 cores, twice in full (27 and 31 minutes) and then in part. Each full run found one or two races, and none came twice.
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| Published locals | We guessed at a second broker, but the fleet has one. An edit has each host probe each model again, so models open seconds apart, and the test looked at their union. | It waits for every version of every model. Two tests that do have several brokers now ask each. |
+| Foreign messages | A timer sends receipts to every host, also to one that is about to be thrown out. | A host may get one. |
+| Models that fail on guesses | Whether a guess passed the limit hung on which scout answered first: 1 batch in 24 had a run with no failure. | The model works out its partner's output, and fails far from it: 34 to 78 times a run. A spinning scout is ended by CPU time, so only a sleeping one must be counted. |
+| Slow disk; stored images | `discard` deletes later. One test looked too soon, and one used the name again. | Both mended. The host also used a name again, for a kept state after a fetch that found nothing, which could cost a replay. |
+| A silent host's platform | Two commands took over the 10 s after which a paused host is lost. | A client that is already connected submits. |
+| A recovery from a snapshot | The copies had changed roles before the kill, so the snapshot served the second copy, which no status shows. | It reads the audit log. Making a fresh second copy wait for the recovery, our first guess, still failed 4 of 8. |
+
+`test_shared_port.py` still needs 90 handshakes within the product's 5 s. It failed with a fourteenth of a core, and in none of the crowded runs.
+
+`nice` does nothing between sessions where the kernel groups them (`sched_autogroup_enabled`), and each node of a fleet has its own.
+
+## `make test` on two cores
+
+Run as an ordinary user on two cores, it had done 230 of 9,400 tests after 50 minutes, the longest first. All would have taken about four hours. One of those had failed, and we stopped it without learning which.
+So it now leaves files that take 30 s or more to `make test-all`, which CI runs. That keeps 6,100 tests, with few real fleets among them, and passed in 18 minutes. The slow files have still not passed as an ordinary user.
+Its first run found that ten tests needed a later Python than Debian 12's.

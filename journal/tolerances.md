@@ -15,7 +15,7 @@ In every pair, both found the same number of rows outside and the same first one
 
 | Where they differ | funnel | Convoy | Why |
 | --- | --- | --- | --- |
-| Absolute and relative together | Not tried | Their sum | The contract says so. |
+| Absolute and relative together | Not tried | Their sum | It was specified so. |
 | A time tolerance that is no whole number of steps | Interpolates | Rounds down | Nothing is known between rows. |
 | Enumerations and text | Numbers only | The same value must occur nearby | A gear change from 1 to 3 does not excuse a 2. |
 

@@ -1,5 +1,7 @@
 # `convoy tune`
 
+The command is gone, as [coupling within a band](within-pace.md#at-full-length) is faster and needs no search. [Its code](experiments/tune) is kept.
+
 ## The problem
 
 [Exported vehicles](exported-vehicles.md) make 1.2 steps a round trip when wired exactly. Rounding and holding their wires makes them faster, and changes the results.

@@ -86,7 +86,7 @@ A second reviewer then broke those fixes, within minutes:
 | 4321 | A second copy that had queued on the first one's host, while the other was cut off, never looked again. Our first rewrite of bug 601's test, with one host, passed even with that bug's fix taken out. | It leaves as soon as another host is back. The reviewer's test replaced ours. |
 | 4322 | After a pause, an outvoted host got the second copy again, and agreed with its own old row. | It comes last. |
 
-What is left, in 480 random stories in which one host nearly always errs at one step: 10 saved a wrong row, all with two hosts of which the sound one was out; and 25 failed as "does not repeat itself", all with three hosts and a fault or a pause on top.
+[Votes by host](votes-by-host.md) have since replaced those fixes. What was left before, in 480 random stories in which one host nearly always errs at one step: 10 saved a wrong row, all with two hosts of which the sound one was out; and 25 failed as "does not repeat itself", all with three hosts and a fault or a pause on top.
 Votes by line cannot tell a faulty host from a faulty model while that host is one of only two. Waiting for the absent host would close the first kind, but then the death of one of two hosts would stall every run, which the guarantees rule out. But a host that has already disagreed with another is no longer allowed to confirm itself: that run waits.
 
 ## Tests that prove less than before
@@ -95,11 +95,9 @@ Reviewers who wrote neither the change nor the tests found these. Each should be
 
 | Test | What it no longer shows |
 | --- | --- |
-| `test_own_processes`, `test_stored` and `test_images_fleet` (both copies lost), `test_a_run_outlives_its_fmu…`, `test_firewall` | That a snapshot was really used. Status does not say where a second copy began. |
-| `test_a_run_with_all_its_rows_does_not_lose_its_seat…` | That it finishes while the other host is busy. It now cancels that host's run, and shows only that no later run goes first. |
-| `test_moves` | Five tests keep their bounds only with one copy, and fail with two (bugs 4300 to 4303). Four others run only with two. The run that is about to end has 220 steps, not 240. |
-| `test_dealing` | Anything with two copies. |
-| `test_scouts_fleet` | That scouts repeat no write, and that reading a file is detected. A shared path now rules out scouts before either matters. |
-| `test_rolling`, `test_own_processes` | The case of a shared path with no `seats`. |
-| `test_scouting` | Its bound on traffic rose from 20 to 22. |
-| `test_computed_twice`, the watchdog | That the run fails. It may also be outvoted, and equal the reference. |
+| `test_moves` | That a wrong placement is mended within 5 s, to 15% and by six moves. It now asks only that no host lags after 49 s. Two tests fail with one copy too (bugs 4301 and 4302). The run that is about to end has 50 steps, not 240. |
+| `test_dealing` | That a second batch evens hosts out exactly: one may have 7 of 18 copies. Its costly groups are two at 10 ms, not four at 1 ms, and the cheap ones' spread is not checked. |
+
+The others are strict again, mostly through the audit log's `restored` entries. That showed two things which statuses had hidden. A group that may have only one instance uses none of its saved states, and replays twice (bug 4160).
+Nor does a run from 0.5.0 or 0.6.0 use its own, so `test_stored` now shows only that a host trusts the signed ones. The seat's test has its old form again, as an expected failure of bug 4221.
+The watchdog's run may still fail or finish, but its test now compares the saved rows in both cases. Trying it on a chain found [bug 4400](bugs/4400-both-copies-waited-before-the-same-step.md).

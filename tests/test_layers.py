@@ -21,15 +21,16 @@ MAY_IMPORT = {
     "objects": {"text"},
     "vault": BASE | {"objects"},
     "log": BASE,
-    "master": BASE,
+    "within": BASE,
+    "master": BASE | {"within"},
     "broker": BASE | {"log", "master", "objects"},
     "host": BASE | {"fmi", "vault", "objects"},
     "judge": BASE,
     "client": BASE,
     "examples": BASE,
-    "reference": BASE | {"client", "fmi"},
+    "reference": BASE | {"client", "fmi", "within"},
     "checker": set(),
-    "fleet": BASE | {"checker", "client", "examples", "fmi", "host", "broker", "objects"},
+    "fleet": BASE | {"checker", "client", "examples", "fmi", "host", "broker", "objects", "reference"},
     "web": BASE | {"client", "judge"},
 }
 INPUT_AND_OUTPUT = {"asyncio", "socket", "time", "os", "sqlite3", "threading", "subprocess"}
@@ -82,7 +83,7 @@ def test_imports_point_down_the_folders_that_a_package_lists(package):
     assert upward == []
 
 
-@pytest.mark.parametrize("package", ["log", "master"])
+@pytest.mark.parametrize("package", ["log", "master", "within"])
 def test_protocol_logic_has_no_clock_and_does_no_input_or_output(package):
     assert [
         f"{path}: {name}" for path, name in imports(package) if name.split(".")[0] in INPUT_AND_OUTPUT
@@ -93,7 +94,7 @@ def test_protocol_logic_has_no_clock_and_does_no_input_or_output(package):
     ("module", "unwanted"),
     [
         ("convoy.host.workers.fork_server", {"numpy", "fmpy", "asyncio", "cryptography"}),
-        ("convoy.host.service", {"numpy", "fmpy", "convoy.fmi.run.group"}),
+        ("convoy.host.main", {"numpy", "fmpy", "convoy.fmi.run.group"}),
         ("convoy.broker.service", {"fmpy", "convoy.fmi", "convoy.vault"}),
     ],
 )

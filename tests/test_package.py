@@ -38,7 +38,7 @@ def test_the_wheel_holds_every_file_of_the_package_and_its_native_modules(tmp_pa
         names = set(archive.namelist())
     assert {"convoy/examples/models/cells.c", "convoy/web/static/index.html"} <= wanted <= names
     native = {name.split("/")[1] for name in names if name.endswith(".so")}
-    assert native == {"fleet", "fmi", "host", "master", "vault", "wire"}
+    assert native == {"fleet", "fmi", "host", "master", "vault", "wire", "within"}
 
 
 def test_the_clients_wheel_needs_no_compiler_and_gives_the_same_rows(lab, tmp_path):
@@ -63,6 +63,6 @@ def test_the_clients_wheel_needs_no_compiler_and_gives_the_same_rows(lab, tmp_pa
     client("status", "run", "--wait")
     client("results", "run", "-o", "own.csv")
     assert lab.read("own.csv") == lab.reference()
-    for command in "dashboard", "report", "compare", "tune", "explain", "models", "broker":
+    for command in "dashboard", "report", "compare", "explain", "models", "broker":
         client(command, "--help")
     assert "only the client" in client("host", "--config", "host.toml", status=2)

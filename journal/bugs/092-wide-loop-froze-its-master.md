@@ -16,3 +16,6 @@ under the bound keeps them, and froze no broker.
 **Test.** `test_a_loop_too_wide_for_a_quick_round_gets_no_scouts_and_says_so`. No test counts the work within the bound.
 
 **Tried.** On paper, bounding the work alone. The solver's rings for 60,000 signals would still take 750 MB for a window of 17 steps.
+
+**Tried again.** A ring of 25 units with 5,000 connections took 78 s for 3,000 steps at 20 ms, and one with 500 took 5.8 s. The wide one is over the bound, and lockstep's floor is 60 s.
+With the bound lifted it took 38 s, once, with the same rows. But its master then worked for 29 s of those, about 26 ms a round, for which its other runs would wait. The bound stays.

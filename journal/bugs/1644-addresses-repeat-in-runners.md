@@ -1,6 +1,6 @@
 # 1644: A model whose late steps depend on addresses passes, with other rows than the reference
 
-The sizes of the shifts have changed: see [4225](4225-huge-pages-undid-the-shift.md).
+Contained units have no shifts any more, but [fixed addresses](../addresses.md).
 
 **How it showed.** One model added an address to its output, and another an unset array on its stack, both only after the probe's steps. Their runs finished, also with `compute_once = false`. Found by a tester (a model).
 

@@ -2,6 +2,6 @@
 
 **Open.** Found by a review of 7361b0ec's documents and journal, as K46. [At full size](../figures/at-full-size.md), a night of 400 runs moved units 3,029 times with no fault. Its rows were right.
 
-**Cause.** Not known. Machines whose speed keeps changing are a guess.
+**Cause.** One is mended: [a costly model's own time counted as its host's lag](../one-scheduler.md#a-costly-model-was-taken-for-a-lagging-host). A coupled night on full hosts still moved 3,370 units. Queues there come and go within seconds, and we have not shown that those moves gain anything.
 
-**Test.** None. It took many machines, and no one move is known to have been wrong.
+**Test.** `tests/host/workers/test_host_load.py`, for the cause that is mended.

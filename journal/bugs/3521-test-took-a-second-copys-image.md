@@ -1,6 +1,6 @@
 # 3521: A test killed its hosts before there was a snapshot to restore
 
-**Who found it.** CI, which refused a hand-in for it.
+**Who found it.** CI.
 
 **How it showed.** `test_a_run_outlives_its_fmu_and_every_disk_that_held_it` saw a replay from step 0, where it expects a restore. With nine copies of the test on three cores, one failed.
 

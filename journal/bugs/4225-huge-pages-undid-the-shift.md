@@ -1,5 +1,7 @@
 # 4225: Huge pages undid a copy's shift
 
+Contained units have no shifts any more, but [fixed addresses](../addresses.md).
+
 **How it showed.** A model whose rows followed `(address >> 12) % 1021` of its heap finished ten runs with three different results: two shifted copies agreed, and outvoted the first.
 Found by a tester (a model). It brought back part of [1644](1644-addresses-repeat-in-runners.md).
 
@@ -20,5 +22,3 @@ A runner's stack and libc's heap move by as many pages, and its mappings also by
 
 **What remains.** Two copies can agree by chance if rows follow only a few bits of an address, or only bits above the 28th. One pair of shifts in 509 shares its page.
 The kernel may still align a library of over 2 MiB, or a model's own large `mmap`; those move by huge pages only.
-
-**Tests.** `tests/fmi/runner/test_shifts.py`, and `test_so_does_one_whose_rows_follow_only_the_page_of_its_heap`.

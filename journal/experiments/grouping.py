@@ -10,7 +10,7 @@ from pathlib import Path
 
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.read.file import load_all
-from convoy.scenario.resolve.graph import stages
+from convoy.scenario.resolve.layout.graph import stages
 
 
 def loops(group_of: dict[str, object], edges: list[tuple[str, str]]) -> list[list[object]]:

@@ -24,6 +24,7 @@ from convoy.wire.link.route import Route
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.peers import Ask, Propose
+from convoy.wire.messages.saved_inputs import AskInputs, SavedInputs
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.identity import CA_FILE, Identity
 
@@ -133,8 +134,22 @@ def test_a_damaged_store_met_in_a_replay_closes_the_hosts_link_without_a_traceba
         await asyncio.sleep(0)
 
     link = Mock(closed=False, parcel_bytes=1, parcel_messages=1)
+    link.peer.name = "ash-1"
     asyncio.run(receive())
     link.close.assert_called_once_with("the broker's store is damaged")
+
+
+def test_a_page_of_saved_inputs_waits_behind_the_steps_of_other_runs():
+    async def send():
+        links = HostLinks()
+        links.broker = Mock()
+        links.connected(link)
+        links.send(link.peer.name, page)
+
+    link, page = Mock(is_full=False), SavedInputs(AskInputs("b-0", "pack"), count=1, inputs=bytes(8))
+    asyncio.run(send())
+    link.send_bulk.assert_called_once_with(page)
+    link.send.assert_not_called()
 
 
 def test_a_broker_that_was_given_up_and_comes_back_turns_all_callers_away(night):

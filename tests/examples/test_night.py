@@ -8,7 +8,7 @@ import pytest
 
 from convoy.examples.catalogue import RECIPES
 from convoy.examples.write import make
-from convoy.scenario.resolve.graph import stages
+from convoy.scenario.resolve.layout.graph import stages
 
 
 def unit_of(end):

@@ -1,4 +1,4 @@
-"""What the examples compute, in the contract's plain loop."""
+"""What the examples compute, in the plain loop."""
 
 import subprocess
 import sys

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import shutil
 import signal
 import sqlite3
@@ -23,6 +24,8 @@ from convoy.errors import ConvoyError, Refused
 from convoy.fleet import deploy, processes, recovering
 from convoy.fleet.fleet import Fleet
 from convoy.fleet.recovering import Order
+from convoy.host.base import checked_file
+from convoy.host.owner.heard_closings import Heard
 from convoy.log.model import Batch
 from convoy.wire.link import enrolment
 from convoy.wire.link.enrolment import Invitation
@@ -149,6 +152,35 @@ def test_a_run_outlives_the_loss_of_a_majority_once_its_supplier_and_its_custome
         until(lambda: status().state == "finished")
         convoy("results", run, "-o", lab.folder / "out.csv", profile=ada)
     assert lab.read("out.csv") == lab.reference("--shared-path", lab.folder / "gate")
+
+
+def test_a_host_brings_another_hosts_closing_to_a_cluster_that_has_no_record_of_it(lab, tmp_path):  # bug 4247
+    lab.fmu("lag", [U, Y], step=STEP)
+    lab.up(hosts=2)
+    closer, mover = (lab.dir / "nodes" / name for name in ("s-1", "s-2"))
+    file = closer / "host.toml"
+    file.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", file.read_text()))
+
+    def has_closing(heard):
+        return heard and any(each.hosts == ("s-1",) and not each.terms.customers for each in heard.shared)
+
+    until(lambda: has_closing(checked_file.read(mover / "data/heard-s-2", Heard)))
+    lab.down()
+    settings = tomllib.loads((mover / "host.toml").read_text()) | {"broker_networks": ["127.0.0.1"]}
+    del settings["proxy"]  # the fleet's
+    (mover / "host.toml").write_text(tomli_w.dumps(settings))
+    deploy.write(describe(tmp_path / "new.toml"), new := tmp_path / "new")
+    with nodes() as start:
+        for name in "abc":
+            start("broker", new / f"machines/{name}/{name}-1")
+        invited = convoy("invite", "host", "s", "--json", profile=new / "operator.toml")
+        convoy("host", "move", json.loads(invited.stdout)["invitation"], cwd=mover)
+        (mover / "data/ready").unlink(missing_ok=True)
+        start("host", mover)
+        until((mover / "data/ready").exists)
+        until(lambda: not checked_file.read(mover / "data/heard-s-2", Heard).brought)
+        assert "limited by s-1" in convoy("host", "status", cwd=mover).stdout
+        assert "is open to korvath" in convoy("host", "reopen", "lag", cwd=mover).stdout
 
 
 def test_a_fleet_is_recovered_from_its_archive_and_one_broker(lab, tmp_path):

@@ -79,7 +79,7 @@ def exact(values: list) -> object:
 
 
 def _in_its_own_process(*arguments):
-    """As the contract has it. Two models that call rand() would otherwise disturb each other."""
+    """As the manual has it. Two models that call rand() would otherwise disturb each other."""
     BaseManager.register("Unit", plain_fmpy.Unit)
     manager = BaseManager(ctx=multiprocessing.get_context("fork"))
     manager.start()

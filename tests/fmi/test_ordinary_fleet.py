@@ -68,7 +68,7 @@ def test_a_loop_that_needs_care_is_rebuilt_the_same_way_and_stops_at_its_limit(l
     volts = result.table()["pack.y"].to_pylist()
     assert (volts[0], volts[-2] >= 250 > volts[-1], len(volts)) == (500, True, run.steps + 1)
     assert (run.stopped_by, result.manifest().partial) == ("empty: pack.y was below 250", False)
-    assert len(run.notes) == 2 and run.recoveries
+    assert len(run.notes) == 2 + bool(run.on_one_host) and run.recoveries
     assert "finished early: empty" in night.convoy("status", run.id).stdout
 
 

@@ -31,6 +31,8 @@ def test_a_scouted_loop_that_loses_its_hosts_gives_the_references_bits(lab):
         lab.fleet(verb, "s", "t")
     gate.release()
     found = lab.columns(run)
+    (loop,) = lab.wait(run)["loops"]
+    assert loop["scout_steps_per_step"] > 0 and "disagreed" not in (loop["scouts_off"] or "")
     lab.scenario("run", units, LOOP, step=0.01, stop=4)
     right = lab.reference()
     assert {name: found[name] for name in right} == right and len(set(right["b.y"])) > 300

@@ -23,7 +23,7 @@ for number in range(251):
 
 
 @pytest.mark.parametrize("layout", [[], ["setarch", "-L"]], ids=["downwards", "upwards"])
-def test_each_worker_has_other_addresses_and_keeps_its_address_space(layout):  # bug 2222
+def test_each_line_has_other_addresses_and_keeps_its_address_space(layout):  # bug 2222
     if subprocess.run([*layout, "true"]).returncode:
         pytest.skip("this machine refuses that layout")
     command = [*layout, "prlimit", f"--as={2 << 30}", sys.executable, "-c", SHIFTED]

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from support.supplier import host_config
+from vault.test_snapshots import await_discards
 
 from convoy.host.agent import TICK_S
 from convoy.host.base.worker_messages import OUTPUT
@@ -85,6 +86,7 @@ def test_the_loop_touches_no_file_for_heartbeats_workers_or_snapshots(tmp_path, 
 
     assert asyncio.run(main()) == []
     assert [entry["log"] for entry in access_log.entries(config) if "log" in entry] == ["last words"]
+    await_discards(tmp_path)  # the service gives up its last file as it ends, and waits for no disk
     assert not list(config.data.glob("transit/snapshot-*"))
 
 

@@ -12,7 +12,7 @@ from pathlib import Path
 import tomli_w
 from support.fleets import Night, convoy
 from support.gate import Gate
-from support.waiting import can_restore, until
+from support.waiting import can_restore, find, restored_steps, until
 
 from convoy.client.api import Client
 from convoy.examples.layout import Scenario, Unit
@@ -34,7 +34,8 @@ def running(folder, example, held_at=None, feeds=(), **eastwork):
 
 def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
     def in_vault(kind):
-        return list((tmp_path / "vault").glob(f"eastwork/{kind}/*/*.whole"))
+        files = find(tmp_path / "vault", f"eastwork/{kind}/*/*")
+        return [file for file in files if file.suffix in (".whole", ".delta")]
 
     def is_restorable(run):
         return can_restore(tmp_path / "vault", run.id, 2, run.saved_step)
@@ -50,7 +51,7 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
             assert night.gate.step < example.steps
         until(lambda: in_vault("models"))
         night.fleet.kill("eastwork")
-        oldest_step = min(int(file.name.partition("-")[0]) for file in in_vault("snapshots"))
+        stored_steps = {int(file.name.partition("-")[0]) for file in in_vault("snapshots")}
         fmu = tmp_path / "models" / "eastwork" / "cells_finest.fmu"
         original = fmu.read_bytes()
         with zipfile.ZipFile(fmu, "a") as archive:
@@ -61,7 +62,9 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
         night.gate.release()
 
         (run,) = night.client.wait(batch)
-        assert run.recoveries[-1].from_step >= oldest_step > 0  # either copy may be restored, and then lead
+        assert restored_steps(night.fleet.folder, run.id, "pack") & stored_steps
+        last = run.recoveries[-1]  # either copy may be restored and lead, or one from step 0 may take over
+        assert last.stood_in or last.from_step >= min(stored_steps)
         until(lambda: not in_vault("snapshots"))
         fmu.write_bytes(original)
         night.assert_matches_reference([run])

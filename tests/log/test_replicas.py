@@ -236,6 +236,26 @@ def test_a_rebuilt_log_has_only_what_its_keeper_knew_to_be_saved_and_outranks_an
     cluster.save(LOG)
 
 
+def test_a_rebuilt_log_takes_no_record_while_it_could_fall_back_to_its_keeper_alone():  # bug 4501
+    cluster = founded("cde", names="abcde", least_copies=1)
+    cluster.create(DIRECTORY, "abc")
+    cluster.save(DIRECTORY)
+    keeper = cluster["c"]
+    cluster.kill("de")
+    cluster.clock.run(5)
+    keeper.rebuild(LOG, 1)
+    cluster.clock.run(1)
+    assert keeper.append(LOG, Kind.ROWS, 0, b"") == 0
+
+    cluster.brokers["b"].lets_out = lambda peer, message: getattr(message, "log", "") != LOG
+    cluster.wait(lambda: keeper.change_members(LOG, "abc") or keeper.changing(LOG), "a change")
+    cluster.clock.run(0.5)
+    assert (keeper.members(LOG), keeper.append(LOG, Kind.ROWS, 0, b"")) == (tuple("abc"), 0)
+
+    move(cluster, "ac")  # the change that b holds up is undone first
+    cluster.save(LOG)
+
+
 def test_the_directory_is_never_rebuilt():
     cluster = founded(log=DIRECTORY)
     cluster.kill("ab")

@@ -9,15 +9,13 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 from support.fmi import interface, values_of
-from support.stepping import Host, Worker, World
+from support.real_workers import RealWorker
+from support.stepping import Host, World
 from support.tiny import Lab, U, Y, var
 
-from convoy.fmi.run.group import Group
-from convoy.host.base.worker_messages import Create
-from convoy.host.workers.stepper import Stepper
 from convoy.reference import plain_loop
 from convoy.scenario.model.definition import Scenario, Unit, Wire
-from convoy.scenario.resolve import grouping
+from convoy.scenario.resolve.layout import grouping
 from convoy.scenario.resolve.resolver import resolve
 from convoy.scenario.resolve.unresolve import pinned
 from convoy.wire.formats import blocks
@@ -56,28 +54,10 @@ def offers(model, scouts=False):
 
 def run(scenario, model, folder, scouts=False):
     """Its plan and rows. Scouts only decide the groups here, as they have no part in a start."""
-
-    class Real(Worker):
-        def _receive(self, message):
-            if not isinstance(message, Create):
-                return super()._receive(message)
-            spec, care = message.spec, (message.start.beginning or message.start).care
-            make = partial(Group, spec, [model] * len(spec.units), folder, care=care)
-            self.stepper = Stepper(message, make, self.answers.append, self.cpu.__next__, lambda: None)
-            return self.host.after(0, self._attempt, self._work)
-
-        def progress(self):
-            return Worker(self.host, None).progress()
-
-        def stop(self, *arguments):
-            if self.stepper and self.events:
-                self.stepper.close()
-            super().stop(*arguments)
-
     world = World()
     for offer in offers(model, scouts):
         world.hosts[offer.supplier] = Host(world, offer.supplier, offer, 0.001)
-        world.hosts[offer.supplier].worker_type = Real
+        world.hosts[offer.supplier].worker_type = partial(RealWorker, {model.sha256: model}, folder)
     log = world.submit(scenario, scouts=False)
     world.finish()
     saved = [blocks.unpack(data).rows for kind, _, data in log.records if kind == Kind.ROWS]

@@ -46,19 +46,8 @@ def spoil(monkeypatch, unit, wrong_step, deed):
 def strike(world, random, log):
     used = sorted({unit.host for unit in log.status().units.values() if unit.host})
     host = world.hosts[random.choice(used or sorted(world.hosts))]
-    match random.choice(["kill", "kill", "kill", "hang up", "worker", "fail over", "drain"]):
-        case "kill" if host.agent:
-            host.kill()
-            world.after(random.uniform(0, 10), host.start)
-        case "hang up":
-            host.hang_up()
-        case "worker" if workers := [worker for worker in host.workers if worker.events]:
-            random.choice(workers).events.ended(-9)
-        case "fail over":
-            world.fail_over()
-        case "drain" if agent := host.agent:
-            agent.draining = True
-            world.after(random.uniform(0, 10), setattr, agent, "draining", False)
+    fault = random.choice(["kill", "kill", "kill", "hang up", "worker", "fail over", "drain"])
+    world.befall(host, fault, random)
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -1,8 +1,9 @@
 """A run is computed once from step 0 at least, and a host's own trouble fails no run."""
 
 import pytest
+from master.test_votes import model_kind
 from support import toys
-from support.stepping import World
+from support.stepping import World, remarks
 
 from convoy.cli.base.status_view import headline, remark
 from convoy.fmi.run.group import ModelError
@@ -41,7 +42,7 @@ def test_a_run_is_finished_only_once_a_copy_from_step_0_has_given_every_row(seat
         world.run(0.01)
     status = log.status()
     assert (status.state, status.confirmed_step, log.rows()) == ("finished", None, rows)
-    assert (STEPS in from_zero, len(status.recoveries), status.notes) == (True, 1, [])
+    assert (STEPS in from_zero, len(status.recoveries), remarks(status)) == (True, 1, [])
 
 
 @pytest.mark.parametrize("deed", ["error_at", "crash_at"])
@@ -51,7 +52,12 @@ def test_a_models_own_failure_after_a_sound_restore_is_not_blamed_on_the_snapsho
     host.kill()
     world.finish()
     status = log.status()
-    assert (status.state, status.notes, status.confirmed_step, log.rows()) == ("failed", [], None, rows[:380])
+    assert (status.state, remarks(status), status.confirmed_step, log.rows()) == (
+        "failed",
+        [],
+        None,
+        rows[:380],
+    )
     assert "step 380" in status.error and "snapshot" not in status.error
 
 
@@ -108,7 +114,7 @@ def test_a_sound_snapshot_is_not_blamed_for_what_befalls_a_copy_from_step_0_too(
     for each in birch(world):
         del each.make_group
     world.finish()
-    assert (log.status().state, log.status().notes, log.rows()) == ("finished", [], rows)
+    assert (log.status().state, remarks(log.status()), log.rows()) == ("finished", [], rows)
 
 
 def test_a_recovery_tries_the_suppliers_other_hosts():
@@ -189,3 +195,35 @@ def test_a_models_failure_lists_no_recovery_of_a_partner_that_has_one_seat(delay
     world, log, _, _ = running(scenario, defaults=Policy(seats=1))
     world.finish()
     assert (log.status().state, log.status().recoveries) == ("failed", [])
+
+
+class Slow(toys.ToyGroup):
+    def advance(self, inputs, count, budget_s, what="step"):
+        return super().advance(inputs, min(count, 1), budget_s, what)
+
+
+@pytest.mark.parametrize("lost", ["second", "both"])
+@pytest.mark.parametrize("unit", ["u0", "u1"])
+def test_a_run_that_waits_for_a_replay_names_that_unit(unit, lost):  # bug 4340
+    world, log, _, _ = running(toys.ring(SUPPLIERS, 3000, 1), hosts=3, exact_state=False)
+    home = world.hosts[log.status().units[unit].host]
+    for host in [each for each in world.hosts.values() if each.config.supplier == home.config.supplier]:
+        host.slice_s, host.make_group = 3.0, lambda spec, host=host: Slow(spec, host.files)
+        for worker in host.workers if host is not home or lost == "both" else ():
+            worker.events.ended(-9)
+    world.run(15)
+    assert f"{unit} ({home.config.supplier})" in (log.status().held_up or ""), log.status()
+
+
+@pytest.mark.parametrize("hosts", [2, 3])
+def test_a_second_try_after_a_restore_is_no_recovery(monkeypatch, hosts):  # bug 4340
+    model_kind(monkeypatch, "pure")
+    world, log, _, _ = running(toys.ring(SUPPLIERS, 3000, error_at=2500), hosts=hosts)
+    world.until(lambda: log.status().saved_step >= 1500)
+    for each in world.hosts.values():
+        for worker in each.workers if each.config.supplier == "birch" else ():
+            worker.events.ended(-9)
+    world.until(lambda: log.status().recoveries)
+    (recovery,) = log.status().recoveries
+    world.finish()
+    assert recovery.from_step and (log.status().state, log.status().recoveries) == ("failed", [recovery])

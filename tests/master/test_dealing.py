@@ -12,18 +12,23 @@ from convoy.scenario.resolve.resolver import resolve
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.requests import GetJob
 
-pytestmark = pytest.mark.usefixtures("one_copy_at_a_time")
 
-
-def dealt(hosts, jobs):
+def dealt(hosts, jobs, masters=1):
+    """The masters take the runs in turn, as those of `Loaded` do."""
     dealer = Dealer(hosts, 0.0)
     for job in jobs:
         dealer.add(job)
     for kind in dealer.kinds():
-        dealer.deal(kind)
+        dealer.deal(kind, [f"b{number % masters}" for number in range(len(jobs))])
     return [
-        replace(job, first_hosts=tuple(names)) for job, names in zip(jobs, dealer.first_hosts, strict=True)
+        replace(job, first_hosts=tuple(firsts), second_hosts=tuple(seconds))
+        for job, firsts, seconds in zip(jobs, dealer.first_hosts, dealer.second_hosts, strict=True)
     ]
+
+
+def copy_counts(world):
+    world.run(3)
+    return [len(host.agent.copies) for host in world.ash]
 
 
 def view(world):
@@ -66,23 +71,36 @@ def at_ash(job):
 @pytest.mark.parametrize("seed", range(3))
 def test_many_masters_start_a_batch_evenly(seed):
     world = Loaded(seed, masters=12, hosts=6)
-    assert set(start(world, dealt(view(world), rings(world, 24))).values()) == {4}
+    assert set(start(world, dealt(view(world), rings(world, 24), 12)).values()) == {4}
+    assert max(counts := copy_counts(world)) <= 9 and sum(counts) == 48
+
+
+@pytest.mark.parametrize(("masters", "hosts"), [(8, 8), (3, 10), (12, 5)])
+def test_runs_that_share_a_master_share_hosts_but_a_hosts_partners_are_spread(masters, hosts):
+    world = Loaded(masters=1, hosts=hosts)
+    jobs = dealt(view(world), rings(world, 400), masters)
+    assert len({(number % masters, at_ash(job)) for number, job in enumerate(jobs)}) < masters + hosts
+    pairs = [pair for job in jobs for pair in zip(job.first_hosts, job.second_hosts, strict=True)]
+    pairs = [(first, second) for first, second in pairs if first.startswith("ash")]
+    assert all(first != second for first, second in pairs) and len(set(pairs)) > 0.9 * hosts * (hosts - 1)
+    counts = Counter(name for pair in pairs for name in pair).values()
+    assert max(counts) - min(counts) <= 2
 
 
 def test_a_second_batch_fills_up_what_the_first_has_left():
     world = Loaded(masters=4, hosts=3)
-    first = start(world, dealt(view(world), rings(world, 4)))
+    start(world, dealt(view(world), rings(world, 4)))
     world.run(3)
-    assert set((first + start(world, dealt(view(world), rings(world, 5)))).values()) == {3}
+    start(world, dealt(view(world), rings(world, 5)))
+    assert max(counts := copy_counts(world)) <= 7 and sum(counts) == 18
 
 
 def test_the_costliest_groups_have_a_core_each_wherever_they_stand_in_the_batch():
     world = Loaded(hosts=6)
-    hosts, costs = view(world), [("light", 2e-4)] * 8 + [("heavy", 1e-3)] * 4
+    hosts, costs = view(world), [("light", 2e-4)] * 10 + [("heavy", 1e-2)] * 2
     jobs = [with_model(job, hosts, *cost) for job, cost in zip(rings(world, 12), costs, strict=True)]
-    names = [at_ash(job) for job in dealt(hosts, jobs)]
-    assert len(set(names[8:])) == 4 and set(names[8:]).isdisjoint(names[:8])
-    assert set(Counter(names[:8]).values()) == {4}
+    used = [{n for n in job.first_hosts + job.second_hosts if "ash" in n} for job in dealt(hosts, jobs)]
+    assert len(heavy := used[10] | used[11]) == 4 and all(each.isdisjoint(heavy) for each in used[:10])
 
 
 def test_a_host_is_dealt_groups_in_proportion_to_its_cores_and_none_if_it_is_slow():

@@ -17,7 +17,8 @@ from convoy.master.exact.proof import Proof, Trial
 from convoy.master.exact.run import Diverged, ExactRun, Failure, Inconsistent
 from convoy.master.exact.sheet import Past
 from convoy.scenario.resolve.resolver import resolve
-from convoy.wire.messages.stepping import digest
+from convoy.wire._native import digest
+from convoy.wire.formats.trails import went_on
 
 SUPPLIERS = ["ash", "birch", "cedar"]
 
@@ -43,7 +44,7 @@ class Bench:
         first = marks.real + 1
         inputs = self.exact.sheet.inputs(marks.index, first, count)
         _, rows = self.toys[marks.index].advance(inputs, count, 1e3)
-        self.exact.take(marks, count, rows, claim(first, inputs))
+        self.exact.take(marks, count, rows, claim(first, count, inputs))
         self.exact.check(marks)
         self.exact.validate()
 
@@ -90,7 +91,7 @@ def test_a_row_from_other_inputs_is_never_released():
     bench, exact, first = ring()
     bench.lockstep(3)
     with pytest.raises(Inconsistent):
-        bench.step(first, 1, claim=lambda step, inputs: digest(step, inputs[::-1]))
+        bench.step(first, 1, claim=lambda step, count, inputs: digest(step, count, inputs[::-1]))
     assert exact.storable_step() == 3
     exact.rewind(first.stage)
     exact.validate()
@@ -117,9 +118,9 @@ def test_a_replay_is_told_its_first_wrong_cell():
     assert (error.value.step, error.value.cell) == (4, first.group.spec.output_cells - 1)
 
 
-def give(exact, line, step):
+def give(exact, line, step, host=None, first=1, past=()):
     for marks in exact.groups:
-        exact.note_given(marks, line, step)
+        exact.note_given(marks, line, (went_on(past, first - 1, host or f"host{line}"), step))
 
 
 def test_a_line_has_one_vote_and_a_twins_lets_no_run_finish():
@@ -138,16 +139,42 @@ def test_a_line_has_one_vote_and_a_twins_lets_no_run_finish():
     assert (exact.agreed_step, exact.outcome(10)) == (10, "finished")
 
 
+def test_a_host_has_one_vote_unless_it_is_the_only_one_and_only_for_so_long():
+    bench, exact, _ = ring()
+    bench.lockstep(10)
+    give(exact, 0, 10, "a")
+    give(exact, 1, 10, "a")
+    for only, agreed_step in (None, -1), ("a", 10), ("b", -1), (None, -1):
+        for marks in exact.groups:
+            exact.note_only_host(marks, only)
+        assert exact.agreed_step == agreed_step
+    give(exact, 1, 10, "b", first=6, past=(("a", 0),))  # from a snapshot
+    assert exact.agreed_step == -1
+    give(exact, 2, 5, "c")
+    assert exact.agreed_step == 5
+    give(exact, 2, 10, "b", first=6, past=(("c", 0),))
+    assert (exact.agreed_step, exact.outcome(10)) == (10, "finished")
+
+
+@pytest.mark.parametrize(("first", "agreed_step"), [(3, 2), (5, 4), (6, 10)])
+def test_two_copies_count_only_up_to_a_step_that_one_host_took_in_both(first, agreed_step):  # bug 4820
+    bench, exact, _ = ring()
+    bench.lockstep(10)
+    give(exact, 0, 10, "c", first=6, past=(("a", 0),))
+    give(exact, 1, 10, "a", first=first, past=(("b", 0),))
+    assert exact.agreed_step == agreed_step
+
+
 def test_a_failure_stands_only_once_the_rows_that_it_read_are_agreed_and_the_earliest_counts():
     bench, exact, first = ring()
     bench.lockstep(6)
     bench.step(first, 1)
     give(exact, 0, 6)
     give(exact, 1, 6)
-    exact.note_given(first, 0, 7)
+    exact.note_given(first, 0, ((("host0", 0),), 7))
     exact.fail(Failure(7, 1, "an error, perhaps from wrong inputs"))
     assert exact.outcome(6) is None
-    exact.note_given(first, 1, 7)
+    exact.note_given(first, 1, ((("host1", 0),), 7))
     assert exact.outcome(6).step == 7
     exact.fail(Failure(3, 0, "it does not repeat itself"))
     assert exact.outcome(2).sentence == "it does not repeat itself"

@@ -105,7 +105,8 @@ def test_a_replay_from_step_0_starts_again_from_a_snapshot_once_the_vault_is_bac
 
 
 def test_a_snapshot_that_is_listed_but_damaged_costs_one_more_start(slow_replays, monkeypatch, copies):
-    world, (log,), _ = started(hosts=copies + 1)
+    # A replay that long ends before the twin's next try, 10 s after its first.
+    world, (log,), _ = started(hosts=copies + 1, step=1900)
     slow_replays()
     monkeypatch.setattr(Host, "fetch", lambda host, *arguments: host.after(0.3, arguments[-1], None))
     starts = world.traffic["Start"]
@@ -126,8 +127,8 @@ def test_a_short_replay_does_not_start_again(copies):
     world.vault_is_down = False
     world.until(lambda: log.status().recoveries)
     (recovery,) = log.status().recoveries
-    # Here the new second copy is ahead, so it stands in, and the third start is that of its successor.
-    assert (world.traffic["Start"] - starts, recovery.stood_in) == {1: (1, False), 2: (3, True)}[copies]
+    # If the second copy's host is missed first, its new copy stands in, and then needs a successor.
+    assert world.traffic["Start"] - starts == copies + recovery.stood_in
     assert not recovery.is_restore
 
 
@@ -141,7 +142,7 @@ def test_the_expected_recovery_counts_the_heirs_cores(hosts, runs, copies):
     world.run(6)  # so that every copy's outlook is of its last step
     own = [log.status() for log in logs if log.status().units["u1"].host == home.name]
     replays_s = [0.02 * status.computed_step for status in own]
-    seconds = [hosted for hosted in home.agent.copies.values() if hosted.burden.second]
+    seconds = [hosted for hosted in home.agent.copies.values() if hosted.is_second]
     assert bool(seconds) == (copies == 2)
     replays_s += [hosted.snapshotting.cost.replay_s for hosted in seconds]
     expected_s = max(status.units["u1"].expected_recovery_s for status in own)

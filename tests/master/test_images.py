@@ -9,7 +9,7 @@ from master.test_restores import SHAPES, Story
 from master.test_survivors import SteadyWorker
 from master.test_two_copies import vaults_of_their_own
 from support import toys
-from support.stepping import Host
+from support.stepping import Host, remarks
 
 from convoy.errors import Refused
 from convoy.fmi.runner.guard import Uncontained
@@ -232,7 +232,7 @@ def test_an_image_that_no_host_can_use_costs_a_replay_and_later_ones_serve(
     world.until(lambda: log.status().computed_step > 600)
     world.hosts[log.status().units["u1"].host].kill()
     status = story.finish()
-    assert [each.from_image for each in status.recoveries] == [False, is_pure] and not status.notes
+    assert [each.from_image for each in status.recoveries] == [False, is_pure] and not remarks(status)
 
 
 @pytest.mark.parametrize("lost", ["first", "second"])
@@ -264,7 +264,8 @@ def test_a_pure_survivors_twin_keeps_saving_going(monkeypatch, is_pure, obstacle
     world, log = trailed(monkeypatch)
     (seconds(world)[0] if lost == "second" else world.hosts[log.status().units["u1"].host]).kill()
     step = log.status().computed_step + 5
-    assert (world.until(lambda: log.status().saved_step > step) < 8) == is_pure
+    has_twin = is_pure and obstacle == "no vault is shared"  # or it must be on another host: bug 4226
+    assert (world.until(lambda: log.status().saved_step > step) < 8) == has_twin
     world.finish()
     assert (log.status().state, log.rows()) == ("finished", toys.lockstep(LONG))
     assert world.steps.count(1) == 1, "a copy of another line has given the rows too"

@@ -132,7 +132,7 @@ def test_all_groups_may_reach_the_end_of_a_block_that_an_earlier_master_fed_to_o
     """That block is checked whole, against rows that its producers may have to compute again."""
     exact = ExactRun(wide_plan(2, 1, 1, [Wire("u0.ys", "u1.us")]), None, -1, -1)
     feeder = Feeder(exact, Mock(difference_at_start=lambda *_: None), None, Clock(credit_bytes=0))
-    copy = Copy("c", "r", Slot(exact.groups[1]), None, Role.WORKING, 0.0, Stream(1, 1, None), 0)
+    copy = Copy("c", "r", Slot(exact.groups[1]), Mock(), Role.WORKING, 0.0, Stream(1, 1, None), 0)
     assert feeder.ceiling < 5000
     attached = Attached("c", 1, 0, 5000, 0, 0)
     assert feeder.fits_log(copy, attached)

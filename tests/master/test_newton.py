@@ -89,12 +89,13 @@ def test_a_wrong_or_hostile_model_costs_no_bit_and_leaves_the_pace_of_lockstep(s
     assert seconds_for_a_servo(monkeypatch, hostile) < 1.1 * 1500 * 0.08
 
 
-def solver_after(values, code, *wires):
+def solver_after(values, code, *wires, rounded_cells=()):
     """Of a ring in which every group's signal has had these values."""
     ring = toys.ring(SUPPLIERS, 1000)
     plan = resolve(
         replace(ring, connections=(*ring.connections, *wires)), [toys.interface(name) for name in SUPPLIERS]
     )
+    plan = replace(plan, groups=tuple(replace(each, rounded_cells=rounded_cells) for each in plan.groups))
     exact = ExactRun(plan, None, -1, -1)
     for marks, rows in zip(exact.groups, exact.sheet.rows, strict=True):
         rows.scatter(0, len(values), marks.signal_cells, array(code, values).tobytes())
@@ -105,6 +106,22 @@ def guesses_after(values, code):
     solver, proven = solver_after(values, code)
     assert solver.solve(proven, len(values) + 19, 1000, 200, True) == len(values) + 19
     return list(array(code, solver.expected(0, len(values), 20)))
+
+
+@pytest.mark.parametrize(("unrounded", "rounded", "foretold"), [(5.0004, 5.0, 5.001), (4.9996, 5.0, 5.0)])
+def test_a_scouts_unrounded_answer_foretells_how_a_changed_one_is_rounded(unrounded, rounded, foretold):
+    def to_three_decimals(value):
+        return array("q", [array("q", array("d", [value]).tobytes())[0] & ~31 | 3] * 64).tobytes()
+
+    solver, proven = solver_after([5.0, 4.0, 6.0] + [5.0] * 61, "d", rounded_cells=((0, 1),))
+    solver.solve(proven, 127, 1000, 200, True)
+    answers = [to_three_decimals(unrounded), to_three_decimals(5.0), to_three_decimals(5.002)]
+    for member, answer in enumerate(answers):
+        solver.take(member, 64, 64, solver.inputs(member, 64, 64), answer)
+    solver.learn(0, model(0, 0, 0, (0.2, 0)) + model(1, 0, 0, (0.2, 0)))
+    solver.solve(proven, 127, 1000, 200, True)
+    assert set(array("d", solver.rounded(0, answers[0]))) == {rounded}
+    assert array("d", solver.expected(0, 64, 64)).tolist() == [rounded] + [foretold] * 63
 
 
 def test_an_echo_is_given_only_where_it_is_allowed():

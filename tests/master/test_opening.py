@@ -8,7 +8,7 @@ import pytest
 from msgspec import structs
 from msgspec.structs import replace
 from support import toys
-from support.stepping import Worker, World
+from support.stepping import Worker, World, remarks
 
 from convoy.fmi.run.group import ModelError
 from convoy.host.base.worker_messages import Create
@@ -55,7 +55,7 @@ def slow_ash(worker, message):
 def finishes(world, log, scenario):
     world.finish()
     status = log.status()
-    assert (status.state, status.notes, log.rows()) == ("finished", [], toys.lockstep(scenario))
+    assert (status.state, remarks(status), log.rows()) == ("finished", [], toys.lockstep(scenario))
 
 
 def restart(host):

@@ -98,7 +98,8 @@ def test_a_unit_that_only_misses_its_stop_time_is_not_blamed_for_anothers_failur
     )
     assert status["saved_step"] == 0 and status["error"].startswith('Unit "b"')
     done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "right.csv")
-    assert done.stderr.startswith("run: b ")
+    # On a busy machine, lines of progress come first. Each begins with the time.
+    assert next(line for line in done.stderr.splitlines() if not line[:1].isdigit()).startswith("run: b ")
 
 
 @pytest.mark.parametrize(("needy", "other"), [("", "abort();"), ("return 3;", "")])

@@ -222,23 +222,7 @@ def test_a_start_that_is_half_saved_lists_no_recovery(monkeypatch, kept_records)
 def strike(world):
     random = world.random
     host = random.choice(list(world.hosts.values()))
-    match random.choice(["master", "link", "cut", "host", "worker", "drain"]):
-        case "master":
-            world.fail_over()
-        case "link":
-            host.hang_up()
-        case "cut":
-            host.cut = True
-            host.hang_up()
-            world.after(random.uniform(0, 9), setattr, host, "cut", False)
-        case "host" if host.agent:
-            host.kill()
-            world.after(random.uniform(0, 9), host.start)
-        case "worker" if workers := [worker for worker in host.workers if worker.events]:
-            random.choice(workers).events.ended(-9)
-        case "drain" if host.agent:
-            host.agent.draining = True
-            world.after(random.uniform(0, 9), setattr, host.agent, "draining", False)
+    world.befall(host, random.choice(["fail over", "hang up", "cut", "kill", "worker", "drain"]), random, 9)
 
 
 @pytest.mark.parametrize("seed", range(60))

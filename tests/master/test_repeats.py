@@ -1,6 +1,7 @@
 """Every group is computed twice: side by side where there is room, and otherwise in turn."""
 
 from collections import defaultdict
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -28,7 +29,7 @@ def world_of(**settings):
 def seconds(world, supplier="birch"):
     """The hosts that hold second copies."""
     hosts = [host for host in world.hosts.values() if host.agent and host.name.startswith(supplier)]
-    return [host for host in hosts for hosted in host.agent.copies.values() if hosted.burden.second]
+    return [host for host in hosts for hosted in host.agent.copies.values() if hosted.is_second]
 
 
 @pytest.fixture
@@ -63,6 +64,110 @@ def timed_world(**settings):
     return world
 
 
+class Watchdog(toys.ToyGroup):
+    """Once it has waited for 3 s, it gives other rows from its next hundredth step on."""
+
+    def __init__(self, spec, host):
+        super().__init__(spec, host.files, self._shows)
+        self.world, self.stepped_s, self.has_tripped = host.world, None, False
+
+    def _shows(self, what, step):
+        now_s = self.world.now_s
+        self.has_tripped |= now_s - (self.stepped_s or now_s) > 3
+        self.stepped_s = now_s
+        return self.has_tripped and step % 100 == 0
+
+
+def outage(world, kind):
+    hosts = [host for name, host in world.hosts.items() if kind != "cut" or name.startswith("ash")]
+    for host in hosts:
+        host.cut = True
+        host.hang_up()
+        world.after(8, setattr, host, "cut", False)
+    if kind == "takeover":
+        world.after(7.9, world.fail_over)
+
+
+@pytest.mark.parametrize("times", [1, 3])
+@pytest.mark.parametrize("kind", ["cut", "all cut", "takeover"])
+@pytest.mark.parametrize("exact_state", [False, True])
+def test_no_row_is_saved_that_an_outage_changed_in_both_copies(
+    open_models, exact_state, kind, times
+):  # bug 4400
+    world, scenario = world_of(hosts=3, exact_state=exact_state), toys.ring(SUPPLIERS, 900)
+    for host in (world.hosts[f"birch-{number}"] for number in (1, 2, 3)):
+        host.make_group = partial(Watchdog, host=host)
+    log = world.submit(scenario, scouts=False)
+    for number in range(times):
+        world.until(lambda step=50 + 300 * number: (log.status().saved_step or 0) > step)
+        outage(world, kind)
+    world.finish()
+    assert (log.status().error, log.rows()) == (None, toys.lockstep(scenario))
+    assert "taken back" in log.status().notes[0]
+
+
+class SavingWatchdog(toys.ToyGroup):
+    """Its saved state has the time of its last step. After a wait of 2 s, each 200th row is another."""
+
+    def __init__(self, spec, host):
+        super().__init__(spec, host.files, self._shows)
+        self.world = host.world
+
+    def _shows(self, what, step):
+        state, now_s = vars(self.toys[0]), self.world.now_s
+        if what == "step":
+            state["has_tripped"] = state.get("has_tripped") or now_s - state.get("stepped_s", now_s) > 2
+            state["stepped_s"] = now_s
+        return what == "step" and state["has_tripped"] and step % 200 == 0
+
+
+@pytest.mark.parametrize("near_steps", [4096, 300], ids=["a near snapshot", "an older one"])
+@pytest.mark.parametrize(("lost", "kind"), [("first", None), ("second", "cut"), ("second", "takeover")])
+def test_nor_one_that_a_restore_changed_as_the_outage_did(  # bug 4500
+    monkeypatch, open_models, lost, kind, near_steps
+):
+    monkeypatch.setattr("convoy.master.copies.ageing._NEAR_STEPS", near_steps)
+    world = world_of(hosts=3, exact_state=True)
+    for host in (world.hosts[f"birch-{number}"] for number in (1, 2, 3)):
+        host.make_group = partial(SavingWatchdog, host=host)
+    log = world.submit(LONG, scouts=False)
+    world.until(lambda: log.status().computed_step >= 1250)
+    victim = seconds(world)[0] if lost == "second" else world.hosts[log.status().units["u1"].host]
+    if kind:
+        outage(world, kind)
+    world.after(5 * bool(kind), victim.kill)
+    world.finish()
+    assert (log.status().error, log.rows()) == (None, toys.lockstep(LONG))
+
+
+def test_a_late_death_still_costs_that_unit_no_replay_from_step_0(monkeypatch, open_models):  # bug 4500
+    monkeypatch.setattr("convoy.master.copies.ageing._NEAR_STEPS", 300)
+    world = timed_world()
+    log = world.submit(LONG, scouts=False)
+    world.until(lambda: log.status().computed_step >= 1250)
+    world.hosts[log.status().units["u1"].host].kill()
+    world.finish()
+    assert log.rows() == toys.lockstep(LONG) and len(world.times_s[1]) == 2
+
+
+@pytest.mark.parametrize("kind", ["cut", "all cut", "takeover"])
+def test_an_outage_costs_an_open_model_that_does_not_notice_one_replay_and_no_rebuild(open_models, kind):
+    world = world_of()
+    log = world.submit(LONG, scouts=False)
+    world.until(lambda: log.status().saved_step > 300)
+    outage(world, kind)
+    world.finish()
+    assert (log.status().recoveries, world.steps.count(1)) == ([], 3 * len(SUPPLIERS))
+
+
+@pytest.mark.parametrize(("round_trip_s", "most_starts"), [(0.06, 2), (1.5, 4)])
+def test_a_run_that_is_steadily_slow_is_not_replayed_again_and_again(open_models, round_trip_s, most_starts):
+    world = world_of(round_trip_s=round_trip_s)
+    world.submit(SHORT, scouts=False)
+    world.finish()
+    assert world.steps.count(1) <= most_starts * len(SUPPLIERS)
+
+
 def hasty_steps(world):
     """Those whose computations all lie within a second."""
     return [step for step, times_s in world.times_s.items() if times_s[-1] - times_s[0] <= 1]
@@ -79,6 +184,7 @@ def test_a_survivor_and_its_restored_partner_take_each_step_a_second_apart(  # b
     def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
         return advance(group, inputs, min(count, 50), *more)
 
+    monkeypatch.setattr("convoy.master.copies.ageing._NEAR_STEPS", 256)  # as these runs are short
     if len(suppliers) == 1:  # or it would take all its steps before any is saved, and die too late
         monkeypatch.setattr(toys.ToyGroup, "advance", advance)
     world, scenario = timed_world(), toys.ring(suppliers, steps, delay_steps)
@@ -203,7 +309,7 @@ def test_the_second_copy_never_meets_a_scouts_rows(monkeypatch):  # bug 24
                 for w in h.workers
                 if w.stepper and w.stepper.group is group
             )
-            misled.add(next(hosted).burden.second)
+            misled.add(next(hosted).is_second)
         return taken, rows
 
     monkeypatch.setattr(toys.ToyGroup, "advance", watching)
@@ -374,17 +480,17 @@ def test_a_finished_run_shows_all_its_steps_repeated_though_a_link_broke_at_the_
     assert log.status().repeated_step == 100
 
 
-def test_hosts_that_lack_a_path_are_not_tried_one_by_one(monkeypatch):  # bug 3063
-    begin, tried = HostedCopy.__init__, set()
+def test_hosts_that_lack_a_path_are_tried_once_each_and_without_a_wait(monkeypatch):  # bug 3063
+    begin, tried = HostedCopy.__init__, []
 
     def with_a_path_of_its_host(copy, *arguments, **keywords):
         begin(copy, *arguments, **keywords)
-        tried.add(path := id(copy._agent))
+        tried.append(path := id(copy._agent))
         copy._grants, copy._needs = (path,), ((path,),)
 
     monkeypatch.setattr(HostedCopy, "__init__", with_a_path_of_its_host)
     world = world_of(hosts=10)
     world.submit(SHORT, scouts=False)
-    world.finish()
+    assert world.finish() < 15  # it once took 96 s
     assert world.steps.count(100) == 2 * len(SUPPLIERS)
-    assert len(tried) == 2 * len(SUPPLIERS)
+    assert len(tried) == len(world.hosts) + len(SUPPLIERS)

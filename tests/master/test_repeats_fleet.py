@@ -5,8 +5,11 @@ import time
 import pytest
 from support.lab import GAIN, U, Y
 
+WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4221: it waits for the other host")
 
-def test_a_run_with_all_its_rows_does_not_lose_its_seat_to_a_later_run(lab):
+
+@pytest.mark.parametrize("other_ends", [True, pytest.param(False, marks=WAITS)])
+def test_a_run_with_all_its_rows_does_not_lose_its_seat_to_a_later_run(lab, other_ends):
     gate = f'while (R[3] == 2 && m->s.k == 5 && access("{lab.folder}/go", F_OK)) usleep(10000);'
     lab.fmu("m", [Y, GAIN], step=f"if (R[3] == 3) usleep(2000); {gate}")
     lab.up(hosts=2, more="defaults.host_seats = 1")
@@ -18,7 +21,8 @@ def test_a_run_with_all_its_rows_does_not_lose_its_seat_to_a_later_run(lab):
         lab.submit(long)
     lab.write("go", "")
     lab.wait(first, lambda status: status["computed_step"] == status["steps"], seconds=30)
-    lab.convoy("cancel", other)  # its second copy needs that host, for which the later runs wait too
+    if other_ends:
+        lab.convoy("cancel", other)  # its second copy needs that host, for which the later runs wait too
     assert lab.wait(first, seconds=30)["state"] == "finished"
 
 

@@ -11,6 +11,7 @@ from support.stepping import Host, World
 
 from convoy.master.copies.seconds import Seconds
 from convoy.master.exact.run import ExactRun
+from convoy.master.report import ON_ONE_HOST
 from convoy.master.runlog import confirmed_step
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages.status import RunStatus
@@ -60,8 +61,9 @@ class Story:
         host = self.world.hosts[self.log.status().units["u1"].host]
         host.kill()
         self.world.run(0.1)
-        marks = self.world.masters._runs[self.log.job.id].exact.groups
-        (self.new_step,) = (each.real + 1 for each in marks if each.units == ["u1"])
+        run = self.world.masters._runs[self.log.job.id]
+        run.renew_circuits()  # or its marks lack the steps of a lent loop
+        (self.new_step,) = (each.real + 1 for each in run.exact.groups if each.units == ["u1"])
 
         def restore(group, path, restore=toys.ToyGroup.restore):
             restore(group, path)
@@ -97,7 +99,8 @@ def test_a_snapshot_that_goes_wrong_late_costs_only_time(monkeypatch, shape, sea
     assert not any("disagreed" in (loop.scouts_off or "") for loop in status.loops)
     assert story.restores and not story.misled
     if not failovers:
-        assert status.notes == ["u1: a snapshot proved unfaithful, so it recovers by replay."]
+        unfaithful = "u1: a snapshot proved unfaithful, so it recovers by replay."
+        assert status.notes == [unfaithful, f"u1: {ON_ONE_HOST}"]
 
 
 @pytest.mark.parametrize("shape", SHAPES)
@@ -175,9 +178,7 @@ def test_that_build_gets_no_more_snapshots_on_any_host_or_broker(monkeypatch):
 @pytest.mark.parametrize("shape", SHAPES)
 def test_a_survivor_that_its_host_spoils_is_outvoted_and_the_snapshot_keeps_its_name(monkeypatch, shape):
     story = Story(monkeypatch, shape)
-    (survivor,) = (
-        w.stepper.group for h in story.birch for w in h.workers if w.events and w.events.burden.second
-    )
+    (survivor,) = (w.stepper.group for h in story.birch for w in h.workers if w.events and w.events.is_second)
     wrong_step = story.log.status().computed_step + 60
     survivor.flaw = lambda what, step: what == "step" and step == wrong_step
     story.lose_host()

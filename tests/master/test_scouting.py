@@ -82,6 +82,17 @@ def test_only_a_large_batch_on_crowded_machines_gives_up_scouts_that_use_more_cp
     assert log.status().loops[0].scouts_off == (scouting.TOO_DEAR if is_dear else None)
 
 
+def test_a_large_batch_keeps_scouts_that_cost_less_than_exchanges_that_share_no_frames(
+    short_windows, monkeypatch
+):
+    world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 3000)
+    monkeypatch.setattr(toys.ToyGroup, "scouted", lambda group: group._answer._replace(cpu_s=0.002))
+    monkeypatch.setattr("convoy.master.placement.host.Host.short_of_cpu", True)
+    log = world.submit(scenario, batch_runs=5000)
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario) and log.status().loops[0].scouts_off is None
+
+
 def test_a_large_batch_takes_its_dear_scouts_up_again_once_cpu_is_free(short_windows, monkeypatch):
     world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 3000)
     monkeypatch.setattr(toys.ToyGroup, "scouted", lambda group: group._answer._replace(cpu_s=0.02))
@@ -217,9 +228,9 @@ def test_in_a_long_run_both_copies_of_a_group_take_their_steps_about_once_a_seco
     world.run(22)
     world.traffic.clear()
     before = log.status().saved_step
-    world.run(10)
-    assert 14 <= world.traffic["Inputs"] / len(SUPPLIERS) <= 22  # ten seconds can hold eleven of each
-    assert log.status().saved_step > 1.3 * before
+    world.run(40)
+    assert 56 <= world.traffic["Inputs"] / len(SUPPLIERS) <= 80
+    assert log.status().saved_step > 2.2 * before
 
 
 def test_a_longer_route_shows_within_seconds_and_leaves_the_window_as_it_was(short_windows):

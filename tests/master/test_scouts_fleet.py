@@ -5,12 +5,18 @@ import time
 import pytest
 from support import fmus
 from support.fleets import Night
+from support.lab import Lab, U, Y, var
 
 from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
-from convoy.fmi.package.model import Access
 
-ON_GUESSES = ["crash", "spin_over_limit", "error", "nan"]
+ON_GUESSES = {
+    "crash": "*(volatile int *)8 = 0;",
+    "hang": "for (;;) sleep(1000);",
+    "spin": 'for (;;) __asm__ volatile("");',
+    "error": "return 3;",
+    "nan": "R[2] = NAN;",
+}
 UNCOPIABLE = {"threads": "threads", "thread_pool": "threads", "reads_file": "files"}
 STEPS = 150
 CAP_CORES = 0.02
@@ -29,7 +35,6 @@ round_trip_ms = 20
 models = "models/birch"
 scouts = true
 defaults = {{ images = false, parameters = ["*"], paths = ["path"] }}
-policy.reads_file.shared_paths = ["FOLDER"]
 policy.writes_file.shared_paths = ["FOLDER"]
 [suppliers.capped]
 hosts = 1
@@ -44,25 +49,40 @@ models = "models/unwilling"
 """
 
 
+def build_choking(folder, name, failure):
+    """A lag like `plain` that works out its partner's output too, and fails if its input is far from that.
+
+    So no real step fails, and the first guesses always do, whichever scout answers first.
+    """
+    starts = {"gain": 1, "y0": 0, "at_step": 0, "limit": 0}
+    parameters = [var(key, ref, "parameter", start) for ref, (key, start) in enumerate(starts.items(), 3)]
+    step = f"""if (R[6] && fabs(R[1] - R[7]) > R[6]) {{ {failure} }}
+        R[7] += h * (R[2] - R[7] + sin(t));
+        R[2] += h * (R[3] * R[1] - R[2] + sin(t));"""
+    code = {"get": "if (!m->s.k) R[2] = R[4];", "step": step}
+    Lab(folder).fmu(name, [U, Y, *parameters], supplier="birch", **code)
+
+
 @pytest.fixture(scope="module")
 def night(tmp_path_factory):
     folder = tmp_path_factory.mktemp("scouts")
     models = {
         "ash": ["plain"],
-        "birch": ["plain", "writes_file", *ON_GUESSES, *UNCOPIABLE],
+        "birch": ["plain", "writes_file", *UNCOPIABLE],
         "unwilling": ["plain"],
     }
     for supplier, names in (models | {"capped": ["plain"]}).items():
         (folder / "models" / supplier).mkdir(parents=True)
         for name in names:
             fmus.build(name, folder / "models" / supplier)
+    for name, failure in ON_GUESSES.items():
+        build_choking(folder, name, failure)
     (folder / "fleet.toml").write_text(FLEET.replace("FOLDER", str(folder)))
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet, Client(fleet.profile) as client:
         yield Night(folder, [], fleet, client)
 
 
 def loop_with(night, model, parameters="", steps=STEPS):
-    """`a.y` stays below 3, but would tend to 5 if `b.y` kept its first value, as a first guess has it."""
     file = night.folder / f"{model.replace('/', '-')}.toml"
     file.write_text(f"""
         step = 0.02
@@ -79,23 +99,21 @@ def finish(night, files):
 
 
 def test_models_that_fail_only_on_guesses_give_the_right_result(night):
-    files = [loop_with(night, f"birch/{name}", ", limit = 3", steps=400) for name in ON_GUESSES]
+    files = [loop_with(night, f"birch/{name}", ", limit = 0.25", steps=400) for name in ON_GUESSES]
     runs = finish(night, files)
     night.assert_matches_reference(runs, files)
     assert all(run.loops[0].scout_steps_per_step > 0 and not run.recoveries for run in runs)
-    assert all(run.loops[0].failed_windows for run in runs)  # the guesses did reach the limit
+    # The guesses did fail. A scout that spins is ended by its CPU time, which it may not get during the run.
+    assert {run.name for run in runs if not run.loops[0].failed_windows} <= {"birch-spin"}
 
 
 def test_models_that_cannot_be_copied_step_in_lockstep_and_status_says_why(night):
-    source = night.folder / "source"
-    source.write_bytes(bytes(range(STEPS)))
-    paths = {"reads_file": f', path = "{source}"'}
+    paths = {"reads_file": ', path = "/bin/sh"'}  # any of the host's that stays the same
     files = [loop_with(night, f"birch/{name}", paths.get(name, "")) for name in UNCOPIABLE]
     runs = finish(night, files)
-    night.assert_matches_reference(runs, files, access=Access((str(night.folder),)))
+    night.assert_matches_reference(runs, files)
     for run, word in zip(runs, UNCOPIABLE.values(), strict=True):
-        reason = "a shared path" if word == "files" else word
-        assert run.loops[0].scouts_off.startswith("birch: ") and reason in run.loops[0].scouts_off
+        assert run.loops[0].scouts_off.startswith("birch: a model uses") and word in run.loops[0].scouts_off
 
 
 @pytest.mark.parametrize("name", UNCOPIABLE)
@@ -106,6 +124,21 @@ def test_models_check_and_submit_say_which_models_cannot_be_copied(night, name):
         done = night.convoy(command, file)
         said = " ".join((done.stdout + done.stderr).split())
         assert "b (birch)" in said and UNCOPIABLE[name] in said and "without scouts" in said
+
+
+def test_a_model_that_logs_in_its_own_folder_keeps_its_scouts_and_logs_each_step_once(lab):
+    logs = f"""write(N[0], ".", 1); R[2] += h * (1 - R[1]);
+        if (m->s.k == {STEPS}) R[2] = lseek(N[0], 0, SEEK_END);"""
+    lab.fmu("logs", [U, Y], top="#include <fcntl.h>", leave='N[0] = creat("log", 0600);', step=logs)
+    lab.fmu("lag", [U, Y], supplier="t", step="R[2] += h * (R[1] - R[2]);")
+    lab.up(round_trip_ms=20, more="scouts = true\ndefaults.images = false")
+    wires = [("a.y", "b.u"), ("b.y", "a.u")]
+    run = lab.submit(lab.scenario("run", {"a": "logs", "b": "t/lag"}, wires, 0.02, STEPS * 0.02))
+    assert lab.columns(run)["a.y"][-1] == STEPS
+    (loop,) = (status := lab.status(run))["loops"]
+    off = loop["scouts_off"]  # a scout that gets to the last step may be ended there, for its `lseek`
+    assert loop["scout_steps_per_step"] > 0 and (not off or off.endswith("(system call 8)"))
+    assert not status["recoveries"] and not status["notes"]  # or a second copy may have outvoted a longer log
 
 
 def test_a_model_that_logs_to_a_shared_path_gets_no_scouts_and_logs_each_step_once(night):

@@ -6,6 +6,7 @@ from functools import partial
 from unittest.mock import Mock
 
 import pytest
+from master.test_repeats import seconds
 from msgspec.structs import replace
 from sim.system import story
 from support import toys
@@ -223,7 +224,7 @@ class Owning(story.Story):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_runs_with_few_seats_end_rightly_under_every_fault(seed, monkeypatch):
-    monkeypatch.setattr(story, "Host", partial(story.Host, defaults=Policy(seats=story.MOST_UNITS)))
+    monkeypatch.setattr(Owning, "host_type", partial(story.Host, defaults=Policy(seats=story.MOST_UNITS)))
     Owning(seed).run()
 
 
@@ -250,6 +251,25 @@ def test_a_seat_is_taken_until_its_instance_has_ended(limit):
     assert len(starts_s) == 6 and all(map(operator.ge, starts_s[1:], stops_s))
 
 
+def test_a_run_whose_second_copy_gave_up_its_seat_gets_the_next_right_after_its_last_step():  # bug 4700
+    world = World()
+    world.supplier("ash", hosts=2, defaults=Policy(seats=2))
+    world.supplier("birch")
+    world.run(4)
+    scenario = toys.ring(["ash", "birch"], 200)
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: (log.status().computed_step or 0) >= 150)
+    assert seconds(world, "ash")
+    world.submit(scenario_of("p"))
+    world.until(lambda: not seconds(world, "ash"))
+    gave_up_s = world.now_s
+    world.until(lambda: log.status().computed_step == 200)
+    computed_s = world.now_s
+    world.until(lambda: log.status().state == "finished")
+    assert gave_up_s < computed_s < gave_up_s + 3 and world.now_s < computed_s + 1.5
+    assert log.rows() == toys.lockstep(scenario)
+
+
 def test_runs_that_wait_for_a_seat_start_once_the_limit_is_lifted():
     world = world_of(hosts=1, seats=1)
     logs = [world.submit(toys.ring(["ash", "birch"], 3000), scouts=False) for _ in range(2)]
@@ -261,6 +281,31 @@ def test_runs_that_wait_for_a_seat_start_once_the_limit_is_lifted():
     agent.offer()
     world.run(3)
     assert states(logs) == ["running", "running"]
+
+
+def with_a_run_queued_for_cores():
+    world = World()
+    world.supplier("ash", hosts=1, cores=0.001)
+    world.supplier("birch")
+    world.run(4)
+    logs = [world.submit(toys.ring(["ash", "birch"], 3000), scouts=False) for _ in range(2)]
+    world.run(4)
+    return world, world.hosts["ash-1"], logs
+
+
+def test_a_limit_that_comes_while_a_run_is_queued_keeps_it_waiting():
+    world, host, logs = with_a_run_queued_for_cores()
+    host.seats, host.agent.places._cores = 1, 100.0
+    host.agent.offer()
+    world.run(4)
+    assert states(logs) == ["running", "queued"] and not world.traffic["Declined"]
+
+
+def test_a_queued_run_that_no_quota_limits_is_not_checked_at_each_review():
+    world, host, logs = with_a_run_queued_for_cores()
+    host.refusal = Mock(wraps=host.refusal)
+    world.run(2)
+    assert states(logs) == ["running", "queued"] and not host.refusal.called
 
 
 LIMITS = [{"defaults": Policy(seats=1)}, {"seats": 1}]
@@ -503,7 +548,7 @@ def test_a_run_that_waits_for_cores_leaves_its_seats_to_a_more_urgent_one():
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("key", ["seats", "instances"])
 @pytest.mark.parametrize("drains", [False, True])  # bug 647
-def test_runs_beyond_a_lowered_limit_finish_on_the_seats_that_they_have(key, seed, drains):
+def test_runs_beyond_a_lowered_limit_keep_their_seats_and_are_repeated_on_other_hosts(key, seed, drains):
     world = world_of(seed, hosts=3, **{key: 3})
     *short, long = (world.submit(toys.ring(["ash", "birch"], n), scouts=False) for n in (100, 100, 3000))
     world.run(4)
@@ -515,9 +560,12 @@ def test_runs_beyond_a_lowered_limit_finish_on_the_seats_that_they_have(key, see
         agent.offer()
     if drains:
         world.hosts[short[0].status().units["u0"].host].agent.draining = True
-    world.until(lambda: states(short) == ["finished"] * 2, limit_s=60)
-    world.run(5)
-    assert (states([long, later]), world.most) == (["running", "queued"], 3)
+    world.until(lambda: [log.status().computed_step for log in short] == [100] * 2, limit_s=60)
+    world.run(30)  # bug 4320: no host may repeat its own rows, so these wait for a seat
+    assert [log.status().saved_step < 100 for log in short] == [True] * 2
+    assert states([long, later]) == ["running", "queued"]
+    world.until(lambda: states([*short, long]) == ["finished"] * 3)
+    assert world.most == 3
 
 
 SEAT, MEMORY = {"seats": 1}, {"memory_bytes": 5 << 20}

@@ -3,7 +3,7 @@
 import pytest
 from support import toys
 from support.loaded import Loaded
-from support.stepping import World
+from support.stepping import Host, Worker, World
 
 from convoy.wire.formats.records import Kind
 
@@ -18,14 +18,36 @@ def world_of(**settings):
     return world
 
 
-def test_many_short_runs_start_a_few_at_a_time_and_the_others_say_what_they_wait_for():
+class SlowlyLoading(Worker):
+    """A host's one core loads these in turn."""
+
+    def __init__(self, host, events):
+        super().__init__(host, events)
+        self.is_first = not events.place.second
+        host.free_s = self.loaded_s = max(getattr(host, "free_s", 0.0), host.world.now_s) + 0.04
+
+    def send(self, message):
+        self.last_s = max(self.last_s + 1e-9, self.loaded_s, now_s := self.host.world.now_s)
+        self.host.after(self.last_s - now_s, super().send, message)
+
+
+def test_far_hosts_start_runs_by_their_cpu_and_not_a_few_in_each_round_trip():
+    world = world_of(cores=1, round_trip_s=0.24)
+    logs = [world.submit(toys.ring(SUPPLIERS, 1), scouts=False) for _ in range(400)]
+    world.run(12)
+    assert all(log.last(Kind.END) for log in logs)
+
+
+def test_many_short_runs_start_a_few_at_a_time_and_the_others_say_what_they_wait_for(monkeypatch):
+    monkeypatch.setattr(Host, "worker_type", SlowlyLoading)
     world, scenario = world_of(cores=1), toys.ring(SUPPLIERS, 3)
     logs = [world.submit(scenario, scouts=False) for _ in range(60)]
     began_s, most, states, notes = world.now_s, 0, set(), set()
     while not all(log.last(Kind.END) for log in logs):
         world.run(0.05)
         runs = [log.status() for log in logs]
-        most = max(most, sum(run.state == "running" and run.computed_step < 0 for run in runs))
+        for host in world.hosts.values():
+            most = max(most, sum(each.is_first and not each.stepper for each in host.workers))
         states |= {run.state for run in runs}
         notes |= {note for run in runs if run.state == "queued" for note in run.notes}
         assert world.now_s < began_s + 60

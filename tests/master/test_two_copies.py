@@ -7,7 +7,7 @@ import pytest
 from support import toys
 from support.stepping import Host, World
 
-from convoy.host.owner.config import Policy
+from convoy.host.owner.config import HostConfig, Policy
 from convoy.wire.formats.records import Kind
 
 SUPPLIERS = ["ash", "birch", "cedar"]
@@ -40,22 +40,12 @@ class Takes:
 
 def strike(world, random):
     host = world.hosts[random.choice(sorted(world.hosts))]
-    match random.choice(["kill", "kill", "hang up", "worker", "worker", "fail over", "fail over", "drain"]):
-        case "kill" if host.agent:
-            host.kill()
-            world.after(random.uniform(0, 10), host.start)
-        case "hang up":
-            host.hang_up()
-        case "worker" if workers := [worker for worker in host.workers if worker.events]:
-            random.choice(workers).events.ended(-9)
-        case "fail over":
-            world.fail_over()
-        case "drain" if agent := host.agent:
-            agent.draining = True
-            world.after(random.uniform(0, 10), setattr, agent, "draining", False)
+    fault = random.choice(["kill", "kill", "hang up", "worker", "worker", "fail over", "fail over", "drain"])
+    world.befall(host, fault, random)
 
 
 def vaults_of_their_own(monkeypatch):
+    monkeypatch.setattr(HostConfig, "shares_vault", False)
     for name in "store", "fetch", "find":
         shared = getattr(Host, name)
         monkeypatch.setattr(

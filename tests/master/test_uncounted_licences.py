@@ -23,7 +23,7 @@ def test_no_second_copy_holds_the_licence_that_another_run_needs(exact_state):  
 
     def make_group(usual, spec):
         def draw_licence(what, step):
-            copies = [t for host in seconds(world) for t in host.agent.copies.values() if t.burden.second]
+            copies = [t for host in seconds(world) for t in host.agent.copies.values() if t.is_second]
             if step == 4 and any(each.place.spec.units[0].name == "u1" for each in copies):
                 group.toys[0].parameters = {**group.toys[0].parameters, "error_at": 5}
             return False

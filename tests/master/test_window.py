@@ -294,7 +294,7 @@ def steps_of_a_long_run_and_two_short(tick_s):
     logs = [world.submit(toys.ring(SUPPLIERS, steps)) for steps in (10**7, 10**5, 10**5)]
     world.run(12)
     before = [log.status().saved_step for log in logs]
-    world.run(4)
+    world.run(8)  # rows are saved in records of a second's steps or so
     return [log.status().saved_step - step for log, step in zip(logs, before, strict=True)]
 
 

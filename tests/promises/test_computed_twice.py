@@ -33,14 +33,18 @@ def test_a_model_whose_warnings_vary_fails_its_run_unless_they_stay_at_home(lab,
         assert status["state"] == "failed" and "add `warnings = false`" in status["error"]
 
 
-def test_an_open_model_that_reads_the_clock_saves_no_row_that_another_suppliers_outage_changed(lab):
-    watchdog = """struct timespec w; clock_gettime(CLOCK_MONOTONIC, &w);
+@pytest.mark.parametrize(("is_loop", "task_steps"), [(True, 1), (True, 100), (False, 1)])
+def test_an_open_model_that_reads_the_clock_saves_no_row_that_another_suppliers_outage_changed(
+    lab, is_loop, task_steps
+):  # bug 4400
+    watchdog = f"""struct timespec w; clock_gettime(CLOCK_MONOTONIC, &w);
         if (m->s.k > 1 && w.tv_sec - m->hidden > 3) N[0] = 1;
-        m->hidden = w.tv_sec; R[2] += h * ((N[0] ? 0.5 : 1) - R[1]);"""
+        m->hidden = w.tv_sec; if (m->s.k % {task_steps} == 0) R[2] += h * ((N[0] ? 0.5 : 1) - R[1]);"""
     lab.fmu("ecu", [U, Y], supplier="a", top="#include <time.h>", step=watchdog)
-    lab.fmu("plant", [U, Y], supplier="b", step="R[2] += h * (R[1] - R[2]);")
+    pace = "" if is_loop else "usleep(10000);"  # as long as a round trip
+    lab.fmu("plant", [U, Y], supplier="b", step=f"R[2] += h * (R[1] - R[2]); {pace}")
     lab.up(round_trip_ms=10, more="defaults.images = false")
-    wires = [("x.y", "y.u"), ("y.y", "x.u")]
+    wires = [("x.y", "y.u")] * is_loop + [("y.y", "x.u")]
     run = lab.submit(lab.scenario("run", {"x": "a/ecu", "y": "b/plant"}, wires, step=0.01, stop=10))
     lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
     lab.fleet("cut", "b")
@@ -51,7 +55,10 @@ def test_an_open_model_that_reads_the_clock_saves_no_row_that_another_suppliers_
     if status["state"] == "failed":
         assert status["error"].startswith('Unit "x" (a/ecu) does not repeat itself')
     else:
-        assert "gave other rows" in str(status["notes"]) and lab.columns(run) == lab.reference()
+        assert status["saved_step"] == 1000 and "taken back" in str(status["notes"])
+    lab.convoy("results", run, "--partial", "-o", "saved.csv")
+    right = {name: values[: status["saved_step"] + 1] for name, values in lab.reference().items()}
+    assert lab.read("saved.csv") == right
 
 
 def test_a_model_that_queues_for_its_only_licence_does_not_wait_for_its_own_first_copy(lab):

@@ -3,20 +3,24 @@
 import math
 from random import Random
 
+import numpy as np
 import pytest
 from support import systems, tiny
 from support.fmi import interface, values_of
 
 from convoy.checker import lockstep
 from convoy.client.api import Client
+from convoy.client.results.inputs import Inputs
 from convoy.fmi.run.group import Group
 from convoy.master.exact.run import ExactRun
 from convoy.reference import plain_loop
 from convoy.scenario.read.file import load
 from convoy.scenario.resolve.resolver import resolve
 from convoy.scenario.resolve.unresolve import pinned
+from convoy.scenario.semantics import wiring
 from convoy.scenario.semantics.initialisation import Rounds, Treatments
-from convoy.wire.messages.stepping import digest
+from convoy.scenario.semantics.table_sampling import all_rows
+from convoy.wire._native import digest
 
 
 @pytest.fixture(scope="module")
@@ -56,7 +60,9 @@ def by_groups(plan, lab, random):
         at, first = marks.index, marks.real + 1
         if (count := min(marks.limit(), plan.steps, first + random.randrange(20)) - marks.real) > 0:
             inputs = sheet.inputs(at, first, count)
-            exact.take(marks, count, groups[at].advance(inputs, count, math.inf)[1], digest(first, inputs))
+            exact.take(
+                marks, count, groups[at].advance(inputs, count, math.inf)[1], digest(first, count, inputs)
+            )
             exact.check(marks)
         if random.random() < 0.02:
             groups[at].save(lab.folder / "state")
@@ -68,10 +74,11 @@ def by_groups(plan, lab, random):
         exact.note_saved(released)
 
 
+@pytest.mark.parametrize("sums", [False, True])
 @pytest.mark.parametrize("seed", range(25))
-def test_groups_and_the_reference_give_the_checkers_bits(models, seed):
+def test_groups_and_the_reference_give_the_checkers_bits(models, seed, sums):
     random = Random(seed)
-    path = systems.write(random, models.folder / "run.toml", 150)
+    path = systems.write(random, models.folder / "run.toml", 150, sums=sums)
     offered = [interface(model, name) for model in models.models.values() for name in systems.SUPPLIERS]
     plan = resolve(*load(path), offered)
     expected = as_bits(lockstep.run(path, models.folder / "models", plan.steps + 1))
@@ -83,10 +90,35 @@ def test_groups_and_the_reference_give_the_checkers_bits(models, seed):
     assert resolve(pinned(plan), offered) == resolve(pinned(plan, current_models=True), offered) == plan
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_a_results_inputs_are_what_the_reference_gave_its_units(models, seed, monkeypatch):
+    random = Random(seed)
+    path = systems.write(random, models.folder / "run.toml", 150, sums=True)
+    offered = [interface(model, name) for model in models.models.values() for name in systems.SUPPLIERS]
+    plan = resolve(*load(path), offered)
+    data = b"".join(plain_loop.run(plan, {each.sha256: each for each in models.models.values()}))
+    rows = np.hstack([np.frombuffer(data, np.uint64).reshape(151, -1), all_rows(plan, 0, 151)])
+    monkeypatch.setattr(wiring, "BLOCK_BYTES", 1)
+    inputs, first = Inputs(plan, None), random.choice([0, 77])
+    found = inputs.appended(first, lambda step: [(k, rows[k : k + 3]) for k in range(step, 151, 3)])
+    given = np.vstack([block for _, block in found])[first - 151 :, rows.shape[1] :]
+    plain, expected = wiring.Wiring(plan, inputs._wires), np.zeros((151, inputs.cells), np.uint64)
+    for step, (places, _) in enumerate(plain.prepare(0, 151)):
+        plain.store(step, rows[step].tobytes())
+        is_due = [step % wire.stride == 0 for wire in inputs._wires]
+        expected[step] = np.where(
+            is_due, np.frombuffer(plain.inputs(step, places), np.uint64), expected[step - 1]
+        )
+    assert given.tolist() == expected[first:].tolist()
+
+
 def test_a_fleet_gives_them_too_though_a_host_dies(lab):
     systems.build(tiny.Lab(lab.folder))
     kinds = [("plain", "clocked")] * 5 + [("plain", "loner")] * 3
     paths = [systems.write(Random(n), lab.folder / f"run{n}.toml", 300, kind) for n, kind in enumerate(kinds)]
+    paths += [
+        systems.write(Random(n), lab.folder / f"sums{n}.toml", 300, kinds[n], sums=True) for n in range(2, 8)
+    ]
     gate = lab.gate(100)
     held = [lab.write(f"held-{path.name}", path.read_text() + gate.unit()) for path in paths]
     lab.up(hosts=2, round_trip_ms=10, more="scouts = true\nexact_state = true")

@@ -15,10 +15,11 @@ import pytest
 import zstandard
 from support.checker import assert_promises_kept, until
 from support.fleets import convoy
-from support.waiting import can_restore
+from support.waiting import audit_entries, can_restore
 
 from convoy.checker import machines
-from convoy.fleet.chaos import Options, stage
+from convoy.checker.record import Record
+from convoy.fleet.chaos import RECORD_FOLDER, Options, stage
 from convoy.fmi.run import state as states
 from convoy.wire.messages.access_policy import Terms
 
@@ -33,8 +34,11 @@ def test_a_recovery_from_a_snapshot_leaves_nothing_on_the_brokers(tmp_path):
     with stage(tmp_path, Options("demo", runs=1, steps=1500, open_runs=1, cancels=False)) as faults:
         until(lambda: any(has_restorable_snapshot(tmp_path, run) for run in faults.customers.running()))
         faults.outage(Random(1), 0.0, ["driveline-1", "driveline-2"], "kill")
-    seen = assert_promises_kept(tmp_path)
-    assert seen["recoveries from snapshots"] and seen["runs finished after a restore"]
+    assert_promises_kept(tmp_path)
+    # A status shows only the working copy's restore, and the snapshot may have served the second copy.
+    restored = {each["run"] for each in audit_entries(tmp_path / "fleet", "restored")}
+    runs = Record.read(tmp_path / RECORD_FOLDER).final_runs()
+    assert any(run.id in restored and run.recoveries and run.state == "finished" for run in runs)
 
 
 @pytest.fixture

@@ -9,7 +9,7 @@ from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
 from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS
 
-WRONG_STEP = 4500
+WRONG_STEP = 9000
 STATE = """
 static int restored;
 int fmi2GetFMUstate(void *m, void **s) { *s = memcpy(*s ? *s : malloc(24), values, 24); return 0; }
@@ -40,22 +40,23 @@ def test_the_run_finishes_with_the_right_rows_and_the_build_gets_no_more_snapsho
     (tmp_path / "fleet.toml").write_text(f"[suppliers.ash]\n{supplier}defaults.images = false\n")
     scenario = tmp_path / "count.toml"
     scenario.write_text(
-        'step = 1\nstop = 6000\n[units.c]\nmodel = "ash/counter"\nparameters = { gain = 2 }\n'
+        'step = 1\nstop = 9500\n[units.c]\nmodel = "ash/counter"\nparameters = { gain = 2 }\n'
     )
-    gate = Gate(tmp_path, 3000)
+    gate = Gate(tmp_path, 7500)
     gate.join([scenario], "c.u")
     with Fleet.up(tmp_path / "fleet.toml", tmp_path / "fleet") as fleet, Client(fleet.profile) as client:
         night, batch = Night(tmp_path, [scenario], fleet, client), client.submit([scenario]).batch
         night.until(batch, gate.reached)
-        gate.hold_at(4000)
+        gate.hold_at(8500)
         host = night.until(batch, gate.reached).units["c"].host
-        until(lambda: len(restorable_lines(tmp_path / "fleet", 4000)) == 2)
+        night.until(batch, lambda run: (run.saved_step or 0) > 8400)  # far beyond any snapshot: bug 4500
+        until(lambda: len(restorable_lines(tmp_path / "fleet", 8500)) == 2)
         fleet.kill(host)  # the survivor's new partner goes on from a snapshot of the lost copy
         night.until(batch, lambda run: run.recoveries)
         gate.release()
         (run,) = client.wait(batch)
-        assert (run.state, run.saved_step, run.recoveries[0].stood_in) == ("finished", 6000, True)
-        assert client.result(run).table()["c.y"].to_pylist() == list(range(6001))
+        assert (run.state, run.saved_step, run.recoveries[0].stood_in) == ("finished", 9500, True)
+        assert client.result(run).table()["c.y"].to_pylist() == list(range(9501))
         assert "a snapshot proved unfaithful" in night.convoy("status", run.id).stdout
         fleet.start(host)
         gate.hold_at(100)

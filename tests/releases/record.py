@@ -2,6 +2,9 @@
 
     PYTHONPATH=tests python tests/releases/record.py tests/releases/VERSION.tar.xz
 
+Then run schema.py, and try a rolling upgrade from the last release with `python -m bench upgrade`. Neither
+the archive nor the schema is ever made again.
+
 The archive holds a fleet that lost power in mid-run, and what a client got from it before. It has no private
 key and no compiled code: the keys are the numbers from 1 up, so a test can make them again, and the model
 is C source, so its hash does not depend on a compiler. An image has only checksums of code.

@@ -29,7 +29,7 @@ RECORDED = sorted(Path(__file__).parent.glob("archives/*.tar.xz"))
 @pytest.fixture(params=RECORDED, ids=lambda path: path.name)
 def stored(request, tmp_path):
     with tarfile.open(request.param) as tar:
-        tar.extractall(tmp_path, filter="data")
+        tar.extractall(tmp_path)
     return tmp_path
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import os
 import shutil
 import ssl
 import tarfile
@@ -11,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-from releases.test_stored import with_keys
+from releases.test_stored import use_platform, with_keys
 from support.brokers import until
 from support.fleets import Night, convoy
 
@@ -31,7 +30,7 @@ WRITTEN_OFF, LEFT = ["broker-1", "broker-2"], ["broker-3", "broker-4", "broker-5
 def stored(tmp_path_factory):
     folder = tmp_path_factory.mktemp("overridden")
     with tarfile.open(Path(__file__).with_name("overridden") / "0.6.0.tar.xz") as tar:
-        tar.extractall(folder, filter="data")
+        tar.extractall(folder)
     return folder
 
 
@@ -47,12 +46,8 @@ def night(stored, facts):
     for kept in [*stored.glob("fleet/nodes/*/data"), *with_keys(stored)]:
         shutil.copytree(kept, folder / kept.relative_to(stored / "fleet"))
     provision.plan(description.read(path), path, None).save(folder)
-    # The runs pin the recording machine's platform. The model's plain arithmetic is the same on any.
-    (stored / "sitecustomize.py").write_text(
-        f"from convoy.fmi.package import platform\nplatform.platform_id = lambda: {facts['platform']!r}\n"
-    )
     with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("PYTHONPATH", os.pathsep.join(filter(None, [str(stored), os.getenv("PYTHONPATH")])))
+        use_platform(patch, stored, facts["platform"])
         with Fleet.up(path, folder) as fleet, Client(fleet.profile) as client:
             fleet.start(*WRITTEN_OFF)  # the fleet may have stopped them
             for node in fleet.status(*WRITTEN_OFF):

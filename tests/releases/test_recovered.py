@@ -1,7 +1,6 @@
 """`convoy broker recover` takes what each release stored, and the runs that were under way get its bits."""
 
 import json
-import os
 import tarfile
 from pathlib import Path
 from random import Random
@@ -9,6 +8,7 @@ from random import Random
 import msgspec
 import pytest
 import tomli_w
+from releases.test_stored import use_platform
 from support.fleets import Night
 from support.supplier import BUCKET, NO_WEED, WEED, seaweedfs
 
@@ -22,7 +22,7 @@ HERE = Path(__file__).parent
 
 def recover(tar, folder):
     with tarfile.open(tar) as packed:
-        packed.extractall(folder, filter="data")
+        packed.extractall(folder)
     archives = [str(each) for each in folder.glob("archive")]
     order = recovering.Order(folder / "fleet.toml", folder / "new", True, [folder / "fleet"], archives)
     return recovering.recover(order), json.loads((folder / "facts.json").read_text())
@@ -51,11 +51,7 @@ def test_a_damaged_store_gives_what_it_can_and_never_passes_for_whole(seed, tmp_
 @pytest.mark.parametrize("tar", ["0.6.0.tar.xz", "overridden/0.6.0.tar.xz"])
 def test_results_are_the_same_and_unfinished_runs_go_on(tar, tmp_path, monkeypatch):
     _, facts = recover(HERE / tar, tmp_path)
-    # The runs pin the recording machine's platform. The model's plain arithmetic is the same on any.
-    (tmp_path / "sitecustomize.py").write_text(
-        f"from convoy.fmi.package import platform\nplatform.platform_id = lambda: {facts['platform']!r}\n"
-    )
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    use_platform(monkeypatch, tmp_path, facts["platform"])
     with Fleet.up(tmp_path / "fleet.toml", tmp_path / "new") as fleet, Client(fleet.profile) as client:
         for before in (run for run in facts["runs"] if run["ended_at"]):
             now = client.run(before["id"])

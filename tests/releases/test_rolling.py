@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 
+import pytest
 from releases import next_build
 from support.lab import GAIN, U, Y
 from support.waiting import until
@@ -20,14 +21,15 @@ from convoy.wire.messages import requests
 Client().session.ask(requests.Wave(), requests.Done)"""
 
 
-def test_runs_go_on_while_nodes_are_upgraded_one_by_one_and_no_old_one_gets_new_work(lab):
+@pytest.mark.parametrize("seats", ["defaults.seats = 8", ""], ids=["two copies", "one at a time"])
+def test_runs_go_on_while_nodes_are_upgraded_one_by_one_and_no_old_one_gets_new_work(lab, seats):
     new, gate = next_build.build(lab.folder / "next"), lab.write("gate", "")
-    step = f'R[2] = R[3] + R[1] / 3 + t; if (R[3] > 1 && !access("{gate}", F_OK)) usleep(20000);'
+    slowed = f'R[2] = R[3] + R[1] / 3 + t; if (R[3] > 1 && !access("{gate}", F_OK)) usleep(20000);'
     for supplier in "st":
-        lab.fmu("m", [U, Y, GAIN], supplier=supplier, step=step)
+        lab.fmu("m", [U, Y, GAIN], supplier=supplier, step=slowed)
     lab.fmu("novel", [Y])
-    lab.up(brokers=3, more="defaults.seats = 8")
-    fleet = Fleet(lab.dir)
+    lab.up(brokers=3, more=seats)
+    fleet, mark = Fleet(lab.dir), "saved_step" if seats else "computed_step"
     (host_of_s, host_of_t) = sorted(node.name for node in fleet.status() if node.role == "host")
 
     def restart(name, release):
@@ -52,14 +54,12 @@ def test_runs_go_on_while_nodes_are_upgraded_one_by_one_and_no_old_one_gets_new_
 
     units = {"a": ("s/m", "parameters.gain = 2"), "b": ("t/m", "parameters.gain = 5")}
     scenario = lab.scenario("run", units, [("a.y", "b.u"), ("b.y", "a.u")], stop=400)
-    runs, saved = [lab.submit(scenario)], -1
+    runs, step = [lab.submit(scenario)], -1
     for name in BROKERS[0], host_of_s, *BROKERS[1:]:
         assert "greeted" not in logs()
         restart(name, new)
         fleet.wait_ready(name)
-        saved = lab.wait(runs[0], lambda status, before=saved: (status["saved_step"] or 0) > before + 20)[
-            "saved_step"
-        ]
+        step = lab.wait(runs[0], lambda status, before=step: (status.get(mark) or 0) > before + 20)[mark]
         assert listed("status", runs[0], release=new)["runs"][0]["state"] not in ("finished", "failed")
         if name == host_of_s:
             runs.append(listed("submit", scenario, release=new)["runs"][0]["id"])
@@ -82,9 +82,10 @@ def test_runs_go_on_while_nodes_are_upgraded_one_by_one_and_no_old_one_gets_new_
     refused = submit_doubled("t")
     assert refused.returncode == 2 and "t must upgrade a host" in " ".join(refused.stderr.split())
     doubled = json.loads(submit_doubled("s").stdout)["runs"][0]["id"]
-    master = lab.wait(doubled, lambda status: (status["saved_step"] or 0) > 0)["master"]
+    master = lab.wait(doubled, lambda status: (status.get(mark) or 0) > 0)["master"]
     restart(host_of_s, {})  # it goes back
     restart(master, new)
+    fleet.wait_ready(master, host_of_s)  # the host must first have probed its models again
     stalled = lab.wait(doubled, lambda status: "s must upgrade a host" in str(status.get("notes")), 30)
     assert stalled["state"] == "stalled"
     gate.unlink()

@@ -23,6 +23,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
 from support import fmus
 from support.fleets import Night
+from support.waiting import find
 
 from convoy.broker.cluster import config as broker_config
 from convoy.client.api import Client
@@ -83,7 +84,7 @@ def facts(stored):
 def with_keys(stored):
     """The stored folders of credentials, with their keys made again. Before 0.4.0 those were random."""
     keys = [ec.derive_private_key(number, ec.SECP256R1()) for number in range(1, 30)]
-    certificates = dict.fromkeys(stored.rglob("certificate.pem"), "key.pem")
+    certificates = dict.fromkeys(find(stored, "certificate.pem"), "key.pem")
     for path, name in (certificates | {stored / "fleet/authority/ca.pem": "ca-key.pem"}).items():
         public = x509.load_pem_x509_certificate(path.read_bytes()).public_key()
         for key in filter(lambda key: key.public_key() == public, keys):
@@ -97,6 +98,14 @@ def with_keys(stored):
         write_key(
             stored / "fleet/authority/intermediate-key.pem", key, intermediate.public_bytes(Encoding.PEM)
         )
+
+
+def use_platform(patch, folder, platform):
+    """In all new processes. Runs pin the recording machine's, and the model computes alike on any."""
+    (folder / "sitecustomize.py").write_text(
+        f"from convoy.fmi.package import platform\nplatform.platform_id = lambda: {platform!r}\n"
+    )
+    patch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
 
 
 @pytest.fixture(scope="module")
@@ -113,12 +122,8 @@ def upgraded(stored, facts):
     for fmu in stored.glob("models/*/lag.fmu"):
         fmus.pack(fmu, fmus.content_of(fmu) | {"resources/quirk": "nan"})
     provision.plan(description.read(path), path, None).save(folder)
-    # The runs pin the recording machine's platform. The model's plain arithmetic is the same on any.
-    (stored / "sitecustomize.py").write_text(
-        f"from convoy.fmi.package import platform\nplatform.platform_id = lambda: {facts['platform']!r}\n"
-    )
     with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("PYTHONPATH", os.pathsep.join(filter(None, [str(stored), os.getenv("PYTHONPATH")])))
+        use_platform(patch, stored, facts["platform"])
         with Fleet.up(path, folder) as fleet, Client(fleet.profile) as client:
             night = Night(stored, [], fleet, client)
             for run in facts["runs"]:
@@ -180,7 +185,7 @@ def test_an_open_run_finishes_with_the_bits_of_that_releases_reference(night, st
 
 
 def test_units_give_new_rows_from_a_stored_snapshot_only_if_it_is_a_pure_image(night, stored, release):
-    """Unit `first` has only its own saved states, which serve second copies alone."""
+    """Unit `first` has only its own saved states."""
     assert any(stored.glob("fleet/**/snapshots/*/*"))
     from_steps = {
         each.unit: each.from_step * each.is_restore
@@ -199,21 +204,35 @@ def snapshot_steps(stored, supplier):
     return {int(path.name[:12]) for path in stored.glob(f"fleet/vaults/{supplier}/*/snapshots/*/*")}
 
 
-def test_stored_images_are_proven_and_read_whole(since_0_6, stored, facts, tmp_path):
+def fetch(stored, supplier, run, to):
+    """The step of the newest snapshot that the supplier's host trusts."""
     list(with_keys(stored))
-    config = host_config.load(stored / "fleet/nodes/birch-1/host.toml")
-    config = msgspec.structs.replace(config, vault=str(stored / "fleet/vaults/birch"))
+    config = host_config.load(stored / f"fleet/nodes/{supplier}-1/host.toml")
+    config = msgspec.structs.replace(config, vault=str(stored / "fleet/vaults" / supplier))
 
-    async def fetch(run):
+    async def newest():
         with closing(Snapshots(config)) as snapshots:
             for group in range(3):
-                if fetched := await snapshots.fetch(run["id"], group, run["steps"], tmp_path / "image"):
+                file = to.with_name(f"{run['id']}-{group}")  # a fetch that finds none deletes it, later
+                if fetched := await snapshots.fetch(run["id"], group, run["steps"], file):
+                    file.replace(to)
                     return fetched.step
         return None
 
+    return asyncio.run(newest())
+
+
+def test_a_stored_saved_state_is_trusted_only_if_it_is_signed(stored, facts, release, tmp_path):
+    """Releases before 0.5.0 signed none."""
+    (run,) = (run for run in facts["runs"] if run["name"] == "unfinished")
+    newest = max(snapshot_steps(stored, "ash")) if release >= (0, 5, 0) else None
+    assert fetch(stored, "ash", run, tmp_path / "state") == newest
+
+
+def test_stored_images_are_proven_and_read_whole(since_0_6, stored, facts, tmp_path):
     runs = [run for run in facts["runs"] if run["name"] in ("paused", "unfinished")]
     for run in runs:
-        step = asyncio.run(fetch(run))
+        step = fetch(stored, "birch", run, tmp_path / "image")
         contents = image.contents_of(tmp_path / "image")
         assert msgspec.msgpack.decode(contents.note, type=contained._Note).step == step > 0
         assert any(region.pages for region in contents.regions)

@@ -1,7 +1,18 @@
 #!/usr/bin/env python3
 """Checks Convoy's promises from outside: records clients while nodes fail, and judges the records.
 
-Exit status 0 if every promise held. The last line is a summary. See docs/testing.md.
+Exit status 0 if every promise held. The last line is a summary. With PYTHONPATH=tests:
+
+    python -m rig --list                                          # the plans
+    python -m rig --once --plans coupling images --load 0.5 --dir D
+    python -m rig.judge D/images-123                              # judge a kept record again
+
+Each plan takes 3 to 5 minutes, and three cores at that load. Its record is kept if it breaks a rule, or if no
+run finished. The rule "others go on" wants a rising `saved_step`, or `computed_step` where a model may have
+only one instance, so starved cores break it. The rule "a run starts and ends once" can break if a host and a
+master fail together (bug 2263), or if a unit both meets a fault and moves for another reason.
+
+It leaves out unsynced writes, hanging disks, S3, wrong clocks, upgrades, input clocks and widening.
 """
 
 import argparse
@@ -206,7 +217,7 @@ def list_plans():
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument(
         "--seed", type=int, default=random.randrange(10**6), help="of the first record; default: a new one"
     )

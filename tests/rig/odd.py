@@ -279,7 +279,7 @@ def text_of(spec):
             else json.dumps(v)
         )
 
-    lines = [f"{key} = {value(spec[key])}" for key in ("step", "stop")]
+    lines = [f"{key} = {value(spec[key])}" for key in ("step", "stop", "coupling") if key in spec]
     for kind in "tables", "units", "stops", "checks", "figures":
         for name, entry in spec.get(kind, {}).items():
             lines += [f"[{kind}.{name}]", *(f"{k} = {value(v)}" for k, v in entry.items())]

@@ -34,6 +34,7 @@ class Plan:
     same_names: bool = False  # each batch has the names of the last, changed or not
     burst_gap_s: float = 0.0  # submissions come only this often, so that links rest between
     archives: bool = False  # two folders
+    banded: bool = False  # scenarios have [coupling]
     pauses: bool = False  # of batches under way
     restores_images: bool = False  # or its record fails
     competitor: bool = False  # a second company, which runs the same scenarios
@@ -222,6 +223,18 @@ PLANS = {
             extras=MEANING | {"coupling": 1},
             hosts=2,
             open_runs=20,
+        ),
+        Plan(
+            "bands",
+            {"night": (5, 2000), "delayed": (1, 3000)},
+            ODD_STORM,
+            extras={"resolution": 0.3, "stop": 0.4, "checks": 0.6, "coupling": 0.4, "pure": 0.5},
+            hosts=2,
+            open_runs=8,
+            scoutless=0.0,
+            banded=True,
+            pauses=True,
+            archives=True,
         ),
         Plan(
             "coupling-defaults",

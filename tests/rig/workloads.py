@@ -12,7 +12,9 @@ from concurrent.futures import ProcessPoolExecutor
 
 import fmpy
 import numpy as np
+import pyarrow.parquet
 
+from convoy.checker import lockstep
 from rig import odd, oracle
 
 # Every other name is an example as it comes. These are its thermal vehicles with their loops opened, so
@@ -110,12 +112,29 @@ def add_example(folder, name, runs, steps, seed, suppliers, loops):
     shutil.rmtree(part)
 
 
-def right_answer(scenario, scratch, chosen, seed):
+def within_bands(scenario, scratch, columns):
+    """The rows of a scenario that gets `[coupling]`. Convoy picks its inputs, and the checker's loop takes
+    those only if they lie in their bands."""
+    spec = tomllib.loads(scenario.read_text())
+    spec["coupling"] = {"within": 1e-5, "within_change": 0.1, "span_steps": 300}
+    scenario.write_text(odd.text_of(spec))
+    picked, models = scratch / f"{scenario.stem}.parquet", scratch / "models"
+    command = "convoy", "reference", scenario, "--models", models, "--inputs", "-o", picked
+    subprocess.run([sys.executable, "-m", *command], check=True, capture_output=True)
+    table = pyarrow.parquet.read_table(picked)
+    given = {name: table[name].to_numpy() for name in table.column_names}
+    rows = lockstep.run(scenario, models, table.num_rows, given)
+    return np.column_stack([rows[name].astype(float) for name in columns])
+
+
+def right_answer(scenario, scratch, chosen, seed, banded):
     """Saves the rows that the run must have, and gives what else the judge must know. `chosen` are its
     oddities, or None."""
     os.environ["PROMISES_ORACLE"] = "1"
     measures, rows, end, secrets = oracle.plain_loop(scenario, scratch)
     columns, known = list(measures), {"checks": {}, "figures": {}}
+    if banded:
+        rows = within_bands(scenario, scratch, columns)
     if chosen is not None:
         known, other = odd.add_limits(scenario, chosen, rows, measures, seed)
         known |= {"other rules": other, "odd": sorted(chosen)}
@@ -197,7 +216,7 @@ def build(folder, plan, seed):
         min(8, len(os.sched_getaffinity(0))), multiprocessing.get_context("spawn")
     ) as pool:
         jobs = [
-            (path, pool.submit(right_answer, path, scratch, chosen.get(path), seed))
+            (path, pool.submit(right_answer, path, scratch, chosen.get(path), seed, plan.banded))
             for path in sorted(folder.glob("scenarios/*.toml"))
             for scratch in scratches
         ]

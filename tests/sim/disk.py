@@ -15,10 +15,11 @@ class Image:
     ledger: bytes | None = None
     stamps: tuple[int, ...] = ()  # of the last two commits
     commits: int = 0
+    shelves: dict = field(default_factory=dict)
 
     def copy(self):
         records = {log: dict(rows) for log, rows in self.records.items()}
-        return Image(records, dict(self.heads), self.ledger, self.stamps, self.commits)
+        return Image(records, dict(self.heads), self.ledger, self.stamps, self.commits, dict(self.shelves))
 
     def head(self, log):
         return self.heads.get(log)
@@ -37,6 +38,7 @@ class Image:
         self.heads |= batch.heads
         for log in [log for log, head in batch.heads.items() if not head]:
             del self.heads[log]
+        self.shelves = {at: shelves for at, shelves in (self.shelves | batch.shelves).items() if shelves}
         self.ledger = batch.ledger or self.ledger
         self.stamps = (*self.stamps[-1:], stamp)
         self.commits += 1
@@ -69,7 +71,18 @@ class FakeDisk:
         outdated = (self._witness is not None and not current) or self.has_run > self.cache.commits
         if current:
             self.witness()
-        return Stored(dict(self.cache.heads), self.cache.ledger, current, outdated, self.cache.commits)
+        image = self.cache
+        if not self._shelved() <= image.heads.keys():  # a test has taken a head away
+            image.shelves, self.platter.shelves = {}, {}
+        shelved = self._shelved()
+        awake = {log: head for log, head in image.heads.items() if log not in shelved}
+        return Stored(awake, image.ledger, current, outdated, image.commits, dict(image.shelves))
+
+    def _shelved(self):
+        return {log for section in self.cache.shelves.values() for shelf in section for log in shelf.logs()}
+
+    def head(self, log):
+        return self.cache.heads[log]
 
     def write(self, batch: Batch):
         stamp = self.random.getrandbits(64)

@@ -14,6 +14,7 @@ from convoy.log.follow import on_append
 from convoy.log.logs import Logs
 from convoy.log.merge import Merge
 from convoy.log.messages import Trust
+from convoy.log.model import Stored
 from convoy.log.outbox import Outbox
 from convoy.log.replica import Replica
 from convoy.log.replication import Replication
@@ -53,7 +54,7 @@ def a_witness_that_passes_any_disk(patch):
     start = Engine.__init__
 
     def trusting(engine, name, stored, *rest):
-        start(engine, name, type(stored)(stored.heads, stored.ledger, current=True), *rest)
+        start(engine, name, Stored(stored.heads, stored.ledger, current=True, shelves=stored.shelves), *rest)
 
     patch.setattr(Engine, "__init__", trusting)
 
@@ -108,7 +109,7 @@ def one_copy_is_enough(monkeypatch):
 
 def no_digest_check(patch):
     for module in ("master.exact.run", "host.workers.stepper"):
-        patch.setattr(f"convoy.{module}.digest", lambda first_step, inputs: 0)
+        patch.setattr(f"convoy.{module}.digest", lambda first_step, count, inputs: 0)
 
 
 def a_proof_of_one_step_too_many(patch):

@@ -47,4 +47,8 @@ def test_a_planted_bug_is_caught_breaking_safety(plant, monkeypatch):
     plant(monkeypatch)
     with pytest.raises(Violation):
         for seed in range(5000):
-            Story(seed).suffer()
+            try:
+                Story(seed).suffer()
+            except AssertionError as error:
+                if isinstance(error, Violation):  # otherwise the log's own invariant came first
+                    raise

@@ -8,6 +8,7 @@ from msgspec import msgpack
 from convoy.broker.directory.catalogue import Catalogue
 from convoy.broker.directory.entries import AnyEntry, Revoked
 from convoy.broker.directory.state import Directory
+from convoy.host.owner import heard_closings
 from convoy.host.owner.config import HostConfig, Policy
 from convoy.host.owner.statement import OwnStatement
 from convoy.host.policy_watcher import PolicyWatcher
@@ -22,16 +23,19 @@ class PolicyHost:
     other_models = ()
     is_prepared = True
     has_looked = True
+    cluster = "first"
 
     def __init__(self, name, send, customers, build="1"):
         self.name, self._send = name, send
         self.disk = {"customers": customers, "build": build, "shelf": {}, "credentials": None, "data": None}
+        self.disk["heard"] = None
         self.start()
 
     def start(self):
         self.config, self.library, self.statement, self.overruled = self._file(), self, None, set()
         self.watcher = PolicyWatcher(self)
         self.watcher._own = OwnStatement([self.disk["credentials"], self.disk["data"]])
+        self.watcher._remembered = heard_closings.at_start(self.cluster, [self.disk["heard"]])
         self._look()
 
     def _file(self):
@@ -49,6 +53,7 @@ class PolicyHost:
 
     def store(self):
         self.disk["credentials"] = self.disk["data"] = self.watcher._own.memory
+        self.disk["heard"] = self.watcher._remembered
 
     def edit(self, customers):
         self.disk["customers"] = customers

@@ -77,6 +77,7 @@ def interface(model: Model, supplier: str) -> Interface:
         model.outputs,
         model.parameters,
         timing=model.timing,
+        is_large=model.is_large,
     )
 
 

@@ -10,6 +10,10 @@ The gate has a supplier and a host of its own, and only it waits. So the other m
 and idle between steps, where no hang watch sees them. Units that it feeds stop one step after it. Any others
 compute on, though the run saves nothing more and does not end. A unit that has sent its last row is not
 recovered, so let the gate feed any unit whose recovery a test expects.
+
+While it waits, it cannot send its rows again to a new master. So after a takeover that comes before
+`reached`, the run stays at an earlier step until the gate moves on. A broker that gets no core for 0.8 s
+causes one, so use a single broker unless the test needs more.
 """
 
 from pathlib import Path

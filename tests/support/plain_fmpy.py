@@ -1,4 +1,4 @@
-"""The contract's loop in plain FMPy calls. It uses nothing of Convoy's."""
+"""The loop of docs/scenarios.md in plain FMPy calls. It uses nothing of Convoy's."""
 
 import math
 import tempfile

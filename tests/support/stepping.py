@@ -19,6 +19,7 @@ from convoy.host.owner.policy import least
 from convoy.host.workers.stepper import Stepper
 from convoy.master.masters import Masters
 from convoy.master.placement.seat_owners import Arbiter
+from convoy.master.report import ON_ONE_HOST
 from convoy.scenario.resolve.resolver import resolve
 from convoy.wire.formats import blocks
 from convoy.wire.formats.records import Job, Kind
@@ -62,6 +63,11 @@ class Log:
         return (
             msgspec.msgpack.decode(end[1], type=RunStatus) if end else self.world.masters.status(self.job.id)
         )
+
+
+def remarks(status):
+    """Its notes, but for the one that any run gets whose supplier has been left with one host."""
+    return [note for note in status.notes if not note.endswith(ON_ONE_HOST)]
 
 
 def is_replay(message):
@@ -109,7 +115,8 @@ class Worker:
                 group.purity_problem = None
 
             def caught_up():
-                self.caught_up_step = group.step
+                if self.caught_up_step is None:
+                    self.caught_up_step = group.step
 
             self.stepper = Stepper(message, lambda: group, self.answers.append, self.cpu.__next__, caught_up)
         else:
@@ -128,6 +135,15 @@ class Worker:
         if self.stuck:
             return Progress(self.stuck.unit, self.stuck.step, int(self.stuck.unit >= 0 or bool(self.stepper)))
         return Progress(-1, self.stepper.group.step if self.stepper else 0, 0)
+
+    def let_pass(self, broker):
+        pass  # it has no mailbox
+
+    def passed(self):
+        return None
+
+    def owes_rows(self):
+        return False
 
     def runnable_cpu_s(self):
         return None
@@ -258,6 +274,15 @@ class Host:
         self.world.vault.setdefault((run, group), {})[step] = state = self.files.pop(file)
         self.world.after(0.3, done, len(state))
 
+    def keep(self, name, file):
+        self.world.vault[name] = self.files.pop(file)
+
+    def fetch_kept(self, name, patience_s, to, done):
+        if state := not self.world.vault_is_down and self.world.vault.get(name):
+            self.files[to] = state
+        agent = self.agent
+        self.world.after(0.3, lambda: agent is self.agent and done(len(state) if state else None))
+
     def transfer_s(self, size_bytes):
         return 0.3
 
@@ -280,6 +305,7 @@ class Host:
                 limits=Limits(self.config.defaults.seats, self.config.defaults.instances, self.seats),
                 is_contained=not self.is_open,
                 reaches_out=self.reaches_out,
+                keeps_pure_states=self.has_images and self.is_pure,
             )
         ]
 
@@ -370,3 +396,23 @@ class World:
 
     def finish(self):
         return self.until(lambda: all(log.last(Kind.END) for log in self.logs))
+
+    def befall(self, host, fault, random, longest_s=10):
+        """Strikes that host or the master, unless there is nothing to strike. It ends by itself."""
+        match fault:
+            case "kill" if host.agent:
+                host.kill()
+                self.after(random.uniform(0, longest_s), host.start)
+            case "hang up":
+                host.hang_up()
+            case "cut":
+                host.cut = True
+                host.hang_up()
+                self.after(random.uniform(0, longest_s), setattr, host, "cut", False)
+            case "worker" if workers := [worker for worker in host.workers if worker.events]:
+                random.choice(workers).events.ended(-9)
+            case "fail over":
+                self.fail_over()
+            case "drain" if agent := host.agent:
+                agent.draining = True
+                self.after(random.uniform(0, longest_s), setattr, agent, "draining", False)

@@ -17,11 +17,13 @@ _FITS = {
 }  # the outputs that each input takes
 
 # Every input, the exact time, the step's length and the clock's ticks all reach the outputs.
+# The state would lose an input's last bits, so the floating-point inputs are also shown as they are.
 _STEP = """
     V[11] += h * (sin(7 * t) - 3 * V[11] + 1e-3 * (V[1] - V[2] + V[3] + V[4])
                   + V[5] / 7 + cos(V[30]) + V[20]);
     V[12] = (float)(V[11] + sin(V[3])); V[13] = rint(300 * V[11]);
     V[14] = rint(-90 * sin(t)); V[15] = V[11] > 0.1;
+    V[16] = V[1], V[17] = V[2], V[18] = V[3];
 """
 
 
@@ -33,6 +35,7 @@ def build(lab):
             for n, name in enumerate(_FITS)
         ),
         *(var(f"y_{letter}", 11 + n, "output", kind) for n, (letter, kind) in enumerate(_TYPES.items())),
+        *(var(f"saw_{n}", 16 + n, "output") for n in range(3)),
         var("bias", 20, "parameter"),
     ]
     clock = var(
@@ -58,7 +61,7 @@ def build(lab):
         shutil.copytree(lab.folder / "models/s", lab.folder / "models" / supplier)
 
 
-def write(random, path, steps, models=("plain", "clocked")):
+def write(random, path, steps, models=("plain", "clocked"), sums=False):
     """`steps` is a multiple of 30."""
     names = [f"n{n}" for n in range(random.randint(2, 6))]
     suppliers = SUPPLIERS[: random.randint(1, 3)]
@@ -80,6 +83,8 @@ def write(random, path, steps, models=("plain", "clocked")):
         for target, kinds in _FITS.items()
         if random.random() < 0.7 and f"{name}.{target}" != "n0.v_d"
     ] + [_wire(random, "cycle.load", "n0.v_d", strides["n0"])]
+    for wire in wires if sums else ():
+        _add_terms(random, wire, names)
     events = [_event(random, random.choice(names), steps) for _ in range(random.randrange(8))]
     tables = {"cycle": {"file": path.with_suffix(".csv").name}}
     parts = {"units": units, "connections": wires, "events": events, "tables": tables}
@@ -103,6 +108,18 @@ def _wire(random, source, target, stride):
     if is_float and random.random() < 0.3:
         wire["resolution"] = random.choice([0.001, 0.3])
     return wire
+
+
+def _add_terms(random, wire, names):
+    """Makes a sum of most connections to a floating-point input."""
+    consumer, target = wire["to"].split(".")
+    producers = [name for name in names if wire["delay"] or name < consumer]
+    if target[-1] in "df" and producers and random.random() < 0.8:
+        more = [f"{random.choice(producers)}.y_{random.choice(_FITS[target])}" for _ in range(3)]
+        wire["from"] = [wire["from"], *more[: random.randint(1, 3)]]
+        random.shuffle(wire["from"])
+        if random.random() < 0.3:
+            wire["factor"] = [random.choice([1, -1, 0.37]) for _ in wire["from"]]
 
 
 def _event(random, unit, steps):

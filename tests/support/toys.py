@@ -1,4 +1,4 @@
-"""Toy integer models in Python, random scenarios of them, and the contract's loop as their oracle.
+"""Toy integer models in Python, random scenarios of them, and the plain loop as their oracle.
 
 A toy forgets old inputs by integer division, so its loops reach a bitwise fixed point, as real ones do.
 """
@@ -46,19 +46,44 @@ def for_mixing(plain):
     )
 
 
+def as_float(cell):
+    return struct.unpack("<d", struct.pack("<q", cell))[0]
+
+
 @dataclass
 class Toy:
+    """With a `gain` it also has a Float64 output `y`, and inputs `p` and `q`, all held as their cells."""
+
     parameters: dict
     inputs: dict = field(default_factory=lambda: dict.fromkeys(INPUTS, 0))
     x: int = 0
+    y: float = 0.0
 
     def __post_init__(self):
         self.x = self.parameters.get("x0", 0)
 
     def read(self):
-        return {"x": self.x + self.inputs["c"] // 64, "switch": self.x // 997 % 2}
+        whole = {"x": self.x + self.inputs["c"] // 64, "switch": self.x // 997 % 2}
+        if "gain" not in self.parameters:
+            return whole
+        return whole | {"y": struct.unpack("<q", struct.pack("<d", self.y))[0]}
+
+    @property
+    def is_overwhelmed(self):
+        """No `y` is so large, so only a guess can make it fail."""
+        return "p" in self.inputs and abs(as_float(self.inputs["p"])) > 1.05
+
+    def _step_smoothly(self, k):
+        """Like an adaptive solver, it turns its inputs' last bits into noise."""
+        p, q = self.inputs.get("p", 0), self.inputs.get("q", 0)
+        wave = abs((k + self.parameters["x0"]) % 180 - 90) / 30 - 1.5 + self.inputs["a"] // 997 % 2 / 100
+        pull = wave - as_float(p) * abs(as_float(p)) + as_float(q) / 2 - self.y
+        self.y = min(max(self.y + pull * self.parameters["gain"] / 100 + (p ^ q) % 1009 * 1e-12, -1.0), 1.0)
+        self.x += 997 * (self.y > 0.5)
 
     def step(self, k):
+        if "gain" in self.parameters:
+            self._step_smoothly(k)
         pull = self.inputs["a"] - self.inputs["b"] // 2 + 1000 * self.inputs["c"] % 7
         pull += int(5000 * self.inputs.get("level", 0))
         self.x = (self.x + pull) // self.parameters.get("memory", 4) + k * 7919 % 10_007
@@ -156,8 +181,11 @@ def most_rounds(scenario):
     return max(len(scenario.units), min(len(scenario.connections) + 1, 100))
 
 
-def lockstep(scenario):
-    """Rows 0 to N, each a dict by UNIT.VARIABLE."""
+def lockstep(scenario, given=(), readings=None):
+    """Rows 0 to N, each a dict by UNIT.VARIABLE.
+
+    `given` has other values for some inputs and steps, and `readings` gets those that the exchange passes on.
+    """
     toys = {name: Toy(unit.parameters) for name, unit in scenario.units.items()}
 
     def read():
@@ -171,6 +199,8 @@ def lockstep(scenario):
     reading = read()
     for _ in range(most_rounds(scenario)):
         set_inputs([reading], 0)
+        if readings is not None:
+            readings.append(reading)
         before, reading = reading, read()
         if before == reading:
             break
@@ -187,7 +217,7 @@ def lockstep(scenario):
         for name in (name for name, m in strides.items() if k % m == 0):
             for target, wire in inputs[name]:
                 value = carried(scenario, wire, rows, k) if wire else after_events(scenario, target, 0, k)
-                toys[name].inputs[target.split(".")[1]] = value
+                toys[name].inputs[target.split(".")[1]] = given[target, k] if (target, k) in given else value
             toys[name].step(k)
             rows[k] |= {f"{name}.{key}": value for key, value in toys[name].read().items()}
     return rows
@@ -216,7 +246,7 @@ class ToyGroup:
     scouts_off = None
     awaited_scout = None
     has_ended = has_images = False
-    input_sum = 0
+    input_sum, trail = 0, ()
     purity_problem = "it is open"
 
     def __init__(self, spec, files, flaw=lambda what, step: False):
@@ -229,7 +259,7 @@ class ToyGroup:
 
     def _read(self):
         units = zip(self.toys, self.spec.units, strict=True)
-        return [toy.read()[name] for toy, unit in units for name in unit.outputs]
+        return [toy.read().get(name, 0) for toy, unit in units for name in unit.outputs]
 
     def _set(self, inputs, k):
         for toy, unit in zip(self.toys, self.spec.units, strict=True):
@@ -286,7 +316,7 @@ class ToyGroup:
                 crashes = k in (toy.parameters.get("crash_at"), toy.parameters.get("hang_at"))
                 if crashes and what == "step":
                     raise Crash(index, k, k == toy.parameters.get("hang_at"))
-                if crashes or k == toy.parameters.get("error_at"):
+                if crashes or k == toy.parameters.get("error_at") or toy.is_overwhelmed:
                     self.failure = ModelError(unit.name, k, "error", "a secret")
                     return done, struct.pack(f"<{len(cells)}q", *cells)
                 toy.step(k)
@@ -295,6 +325,9 @@ class ToyGroup:
             self.rows.pop(k - 40, None)
             cells += self.rows[k]
         return count, struct.pack(f"<{len(cells)}q", *cells)
+
+    def let_scouts_give_way(self, gives_way):
+        pass
 
     def end_scout(self):
         pass
@@ -319,13 +352,13 @@ class ToyGroup:
 
     def save(self, path):
         self.files[path] = pickle.dumps(
-            (self.toys, self.rows, self.step, self.input_sum, self.purity_problem)
+            (self.toys, self.rows, self.step, self.input_sum, self.trail, self.purity_problem)
         )
         return len(self.files[path])
 
     def restore(self, path):
         saved = pickle.loads(self.files[path])
-        self.toys, self.rows, self.step, self.input_sum, problem = saved
+        self.toys, self.rows, self.step, self.input_sum, self.trail, problem = saved
         self.purity_problem = self.purity_problem or problem
         self.toys[0].x += 10**12 * self.flaw("restore", self.step)
 

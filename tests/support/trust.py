@@ -16,6 +16,7 @@ from convoy.fleet.fleet import Fleet
 from convoy.fleet.layout import AUTHORITY_FOLDER
 from convoy.scenario.model.definition import Scenario, Unit, Wire
 from convoy.scenario.model.interface import CELL_BYTES, Interface, Variable
+from convoy.wire import _native
 from convoy.wire.formats.row_deltas import unpack_rows
 from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route
@@ -106,16 +107,16 @@ class Player(Recorder):
             case st.Start(beginning=st.Beginning()):
                 self.say(st.Attached(message.copy, message.turn, 0, 0, 0))
             case st.Exchange(copy=copy, steps=True):
-                digest = st.digest(1, message.inputs)
+                digest = _native.digest(1, 1, message.inputs)
                 self.say(st.Outputs(copy, self.turns[copy], 1, 1, self._zeros(copy, 1), digest, 1e-6, False))
                 self.say(st.Reading(copy, self._zeros(copy, 1), False))
             case st.Start() | st.Exchange():
                 self.say(st.Reading(message.copy, self._zeros(message.copy, 1), False))
             case st.Inputs(copy=copy, first_step=first, count=count):
-                rows, digest = self._zeros(copy, count), st.digest(first, self.inputs_of(message))
+                rows, digest = self._zeros(copy, count), _native.digest(first, count, self.inputs_of(message))
                 rows = st.fingerprint(rows) if message.bulk else rows
                 self.say(st.Outputs(copy, message.turn, first, count, rows, digest, 1e-6, message.bulk))
-                self.say(st.Outlook(copy, 0.1, 0.1))
+                self.say(st.Outlook(copy, 0.1))
             case st.Guess() if message.count:
                 self.say(st.Scouted(message.copy, message.turn, 0, b"", 1e-6, number=message.number))
 

@@ -2,8 +2,16 @@
 
 import os
 import time
+from functools import partial
 from pathlib import Path
 
+from msgspec import structs
+
+from convoy.client.api import Client
+from convoy.client.api.following import TIMEOUT_S
+from convoy.client.link import profile as profiles
+from convoy.client.link.session import Session
+from convoy.host.owner import running_copies
 from convoy.vault.series import series_name
 from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS
 
@@ -17,6 +25,19 @@ def until(condition, timeout_s=120, gap_s=0.05):
     return value
 
 
+def until_on_every_broker(profile, condition):
+    """Waits until `condition(client)` holds whichever broker answers. All of them must be up.
+
+    Each broker hears hosts' offers by itself, so one may list a model that the next still refuses.
+    """
+    settings = profiles.load(profile)
+    for name, address in settings.brokers.items():
+        with Client(profile) as client:
+            client.session.close()
+            client.session = Session(structs.replace(settings, brokers={name: address}), TIMEOUT_S)
+            until(partial(condition, client))
+
+
 def find(folder, pattern="*"):
     """Like `rglob`, which raises an error if a host removes a folder meanwhile."""
     paths = (Path(root, name) for root, folders, files in os.walk(folder) for name in (*folders, *files))
@@ -27,6 +48,18 @@ def snapshots(lab):
     """A file for each that is complete in its fleet's vaults."""
     files = find(lab.dir / "vaults", "snapshots/*/*")
     return [each for each in files if each.suffix in (".whole", ".done", ".delta")]
+
+
+def audit_entries(folder, event):
+    """From the audit logs of all hosts below the folder."""
+    entries = (entry for file in find(folder, "audit/*.jsonl") for entry in running_copies.lines(file))
+    return [each for each in entries if each["event"] == event]
+
+
+def restored_steps(folder, run, unit):
+    """Those of the snapshots from which the unit's copies began. A status shows only the working copy's."""
+    entries = audit_entries(folder, "restored")
+    return {each["step"] for each in entries if each["run"] == run and unit in each["units"]}
 
 
 def can_restore(vault, run, groups, saved_step):

@@ -7,7 +7,7 @@ from convoy.wire.link import parcels
 
 if __name__ == "__main__":
     tap = open(sys.argv.pop(1), "ab", buffering=0)  # noqa: SIM115
-    parcel_decoder, encode_into = parcels.parcel_decoder, parcels._encode_into
+    parcel_decoder, encode_into = parcels.parcel_decoder, parcels.encode_into
 
     def tapped_decoder(message_type):
         def decode(parcel):
@@ -21,5 +21,5 @@ if __name__ == "__main__":
         encode_into(message, buffer, offset)
         tap.write(buffer[start:])
 
-    parcels.parcel_decoder, parcels._encode_into = tapped_decoder, tapped_encode
+    parcels.parcel_decoder, parcels.encode_into = tapped_decoder, tapped_encode
     main()

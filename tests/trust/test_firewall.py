@@ -17,8 +17,9 @@ from pathlib import Path
 import pytest
 import zstandard
 from support import fmus
+from support.gate import Gate
 from support.net import Keys
-from support.waiting import can_restore, find, until
+from support.waiting import can_restore, find, restored_steps, until
 
 from convoy.fmi.runner import purity
 from convoy.wire.formats import blocks
@@ -56,8 +57,9 @@ step = 0.01
 stop = 8
 units.first = {{ model = "ash/marked", parameters = {{ at_step = {at_step} }} }}
 units.label = {{ model = "ash/echo", parameters = {{ String_start = "{published}" }} }}
+units.gate = {{ model = "gate/gate", parameters = {{ gain = 2 }} }}
 connections = [
-    {{ from = "first.y", to = "first.u" }},
+    {{ from = ["first.y", "gate.y"], to = "first.u" }},
     {{ from = "label.String_out", to = "label.String_in" }},
 ]
 """
@@ -196,7 +198,7 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
     cloud.environment["CONVOY_PROFILE"] = str(outside / "customers" / "korvath.toml")
     marked_fmu(models := inside / "models")
     fmus.build("echo", models)
-    invitation = cloud.convoy("invite", "host", "ash", "--uses", 2, "--profile", outside / "operator.toml")
+    gate = Gate(inside / "holding", 750)
 
     def serve(name, *options):
         ready = inside / name / "data" / "ready"
@@ -207,17 +209,30 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
         assert host.poll() is None
         return host
 
-    hosts = {}
-    for name in "ash-1", "ash-2":
-        options = "--invitation", invitation, "--models", models, "--name", name, "--vault", inside / "vault"
-        options += "--customers", "korvath", "--no-scouts", "--vault-secret", "s" * 32
+    def invite(supplier, uses):
+        return cloud.convoy(
+            "invite", "host", supplier, "--uses", uses, "--profile", outside / "operator.toml"
+        )
+
+    def join(name, *options):
+        options += "--name", name, "--customers", "korvath", "--no-scouts"
         options += tuple(f"--broker-network={address}" for address in BROKERS.values())
         with serve(name, *options) as joined:
             joined.terminate()
+        return inside / name / "host.toml"
+
+    hosts, invitation = {}, invite("ash", 2)
+    for name in "ash-1", "ash-2":
+        vault = "--vault", inside / "vault", "--vault-secret", "s" * 32
+        config = join(name, "--invitation", invitation, "--models", models, *vault)
         assert not (inside / name / "credentials/vault-inherited").read_text(), "bug 2422"
-        config = inside / name / "host.toml"
         config.write_text("exact_state = true\nrecovery_target_s = 1e-4\n" + config.read_text())
         hosts[name] = serve(name)
+    gate_models = inside / "holding/models/gate"
+    config = join("gate-1", "--invitation", invite("gate", 1), "--models", gate_models)
+    policy = f'[defaults]\nshared_paths = ["{inside}/holding/gate"]\nhang_timeout_s = 3600\nseats = 999\n'
+    config.write_text("cores = 64\n" + config.read_text().replace("[defaults]\n", policy))
+    serve("gate-1")
 
     for name, at_step in ("whole", -1), ("failing", 50):
         (tmp_path / f"{name}.toml").write_text(SCENARIO.format(at_step=at_step, published=PUBLISHED))
@@ -230,6 +245,7 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
         run = status()[0]
         return can_restore(inside / "vault/ash", run["id"], len(run["units"]), run["saved_step"])
 
+    until(lambda: gate.reached(status()[0]), timeout_s=120)
     until(lambda: "state" in found_in_vault(inside / "vault"), timeout_s=60)
     until(has_restorable_snapshot, timeout_s=60)
     assert plant.listening() == ""
@@ -239,15 +255,16 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
         host.wait()
     oldest_step = min(int(file.name.partition("-")[0]) for file in find(inside / "vault", "snapshots/*/*-*"))
     serve(other)
+    gate.release()
     whole, failing = until(lambda: all(run["ended_at"] for run in status()) and status())
     assert (whole["state"], failing["state"]) == ("finished", "failed")
+    assert restored_steps(inside, whole["id"], "first")
     steps = [each["from_step"] for each in whole["recoveries"] if each["unit"] == "first"]
     # Either copy may be restored, and then lead.
     assert steps[-1] >= oldest_step > 0 or purity.hosts_obstacle(), str(whole["recoveries"])
     cloud.convoy("results", "whole", "-o", outside / "whole.csv")
-    cloud.convoy(
-        "reference", "whole.toml", "--models", as_suppliers(models), "-o", tmp_path / "reference.csv"
-    )
+    (gate_models.parent / "ash").symlink_to(models)
+    cloud.convoy("reference", "whole.toml", "--models", gate_models.parent, "-o", tmp_path / "reference.csv")
     assert (outside / "whole.csv").read_text() == (tmp_path / "reference.csv").read_text()
     assert "packets 0 " in plant.run("nft", "list", "ruleset").stdout, "a host tried another port"
 
@@ -263,10 +280,3 @@ def found_in_vault(vault):
     with suppress(FileNotFoundError):  # an older snapshot was deleted meanwhile
         return set().union(*map(found_in, vault.glob("*/snapshots*")))
     return set()
-
-
-def as_suppliers(models):
-    """The folder as `convoy reference` wants it."""
-    (folder := models.parent.parent / "suppliers").mkdir()
-    (folder / "ash").symlink_to(models)
-    return folder

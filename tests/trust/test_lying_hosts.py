@@ -91,7 +91,7 @@ LIES = {
     "wrong-digest": setting(st.Outputs, digest=0),
     "nan-cpu": setting(st.Outputs, cpu_s=math.nan),
     "negative-cpu": setting(st.Outputs, cpu_s=-1.0),
-    "nan-outlook": setting(st.Outlook, recovery_s=math.nan, cores=math.nan),
+    "nan-outlook": setting(st.Outlook, recovery_s=math.nan),
     "nan-scout": setting(st.Scouted, cpu_s=math.nan),
     "scouted-noise": setting(st.Scouted, count=1, changes=b"\xff" * 99),
     "absurd-models": setting(st.Scouted, models=b"\x7f" * 99),

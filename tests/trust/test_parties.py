@@ -200,6 +200,9 @@ def test_a_stranger_learns_only_that_the_broker_is_up(night):
 @on_uvloop
 async def test_only_a_broker_speaks_the_replica_protocol_and_only_a_host_the_hosts(night, role):
     foreign = rq.GetStatus() if role == "host" else Offer([], 1.0, 1)
+    unasked = {"Pulse", "Brokers", "Elsewhere", "Pins"}
+    if role == "host":
+        unasked.add("Receipt")  # a timer sends one to every host that is connected just then
     for message in (
         Envelope(1, 1, True, {}, ("broker-1",), []),
         Ask(1, Propose(b"")),
@@ -210,7 +213,7 @@ async def test_only_a_broker_speaks_the_replica_protocol_and_only_a_host_the_hos
         link.send(message)
         await link.wait_closed()
         assert "malformed" in link.close_reason
-        assert {message[0] for message in heard.messages} <= {"Pulse", "Brokers", "Elsewhere", "Pins"}
+        assert {message[0] for message in heard.messages} <= unasked
 
 
 @on_uvloop

@@ -45,6 +45,7 @@ def test_pages_that_have_moved_are_not_sent_and_a_file_that_is_all_new_has_no_de
 def config(tmp_path, monkeypatch):
     monkeypatch.setattr(share, "PERIOD_S", 0.05)
     monkeypatch.setattr(store, "_MOST_DELTAS", 6)
+    monkeypatch.setattr(store, "_SLIGHT_BYTES", 0)
     return host_config(tmp_path, link_mbit_s=10_000)
 
 
@@ -80,6 +81,19 @@ def test_a_chain_is_bounded_and_another_host_carries_it_on(config):
     assert all(size_bytes < 3000 for key, size_bytes in objects(config).items() if "delta" in key)
     assert sum(objects(config).values()) < 2.1 * MB and results[-1].fetch_bytes < 1.1 * MB
     assert (fetch(config), fetch(config, 22)) == ((23, states[23]), (22, states[22]))
+
+
+@pytest.mark.parametrize("size_bytes", [MB // 4, MB])
+def test_slight_changes_are_all_sent_from_one_base_until_they_add_up(config, monkeypatch, size_bytes):
+    monkeypatch.setattr(store, "_SLIGHT_BYTES", 8000)
+    states, counts = {0: noise(size_bytes)}, []
+    results = store_all(
+        config, range(1, 17), states, lambda _: counts.append(sum("delta" in key for key in objects(config)))
+    )
+    results += store_all(config, range(17, 20), states, resumes=True)
+    assert [each.is_delta for each in results] == [False] + [True] * 18
+    assert counts[:5] == [0, 1, 2, 2, 2] and 2 < counts[-1] < 6
+    assert (fetch(config), fetch(config, 18)) == ((19, states[19]), (18, states[18]))
 
 
 @pytest.mark.parametrize("damage", ["delete", "garble", "swap"])

@@ -1,10 +1,10 @@
-import time
 from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 from support import fmus
 from support.fleets import convoy, running
+from support.waiting import until_on_every_broker
 from support.web import chromium
 
 from convoy.examples.write import make
@@ -53,8 +53,8 @@ def morning(tmp_path_factory):
     with running(folder, example) as night:
         for fmu in extras:
             fmu.rename(folder / "models" / "eastwork" / fmu.name)
-        while sum(night.client.models().hosts.values()) < 8:  # four models, on two hosts each
-            time.sleep(0.2)
+        # Four models, on two hosts each.
+        until_on_every_broker(night.fleet.profile, lambda client: sum(client.models().hosts.values()) >= 8)
         batch = night.client.submit([files[name] for name in ("steady", ODD_NAME, "broken")]).batch
         steady, odd, broken = night.client.wait(batch)
         yield SimpleNamespace(

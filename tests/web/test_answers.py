@@ -14,7 +14,6 @@ from support.web import opened
 from convoy import Client
 from convoy.client.base.wording import duration
 from convoy.client.reports.verdict import headline
-from convoy.wire.messages.requests import PILOT_KEY
 
 pytestmark = pytest.mark.xdist_group("web-answers")
 expect.set_options(timeout=60_000)
@@ -216,15 +215,6 @@ def test_a_reload_does_not_put_an_older_batch_in_a_deleted_ones_place(page, flee
     newest = ended(fleet, car(fleet, "newest"))
     page.reload()
     expect(page.locator("h1")).to_have_text(f"Batch {newest}")
-
-
-def test_the_front_page_does_not_turn_to_a_pilot(page, fleet):  # bug 3168
-    batch = ended(fleet, car(fleet, "untuned"))
-    fleet.client.wait(fleet.client.submit(car(fleet, "pilot"), key=f"{PILOT_KEY}1"))
-    page.goto("about:blank")
-    page.goto(page.origin)
-    expect(page.locator("h1")).to_contain_text("Batch ")
-    assert page.locator("h1").text_content() == f"Batch {batch}"
 
 
 def test_the_comparison_is_completed_when_the_baseline_finishes(page, fleet):

@@ -60,7 +60,7 @@ def test_a_large_download_holds_up_only_large_ones_and_those_are_answered(tempor
     began, may_end = threading.Event(), threading.Event()
     monkeypatch.setattr(downloads, "_TURN_S", 0.01, raising=False)
 
-    def write(path):
+    def write(path, units=False):
         path.touch()
         if not began.is_set():
             began.set()

@@ -2,6 +2,7 @@
 
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.semantics import wiring
@@ -83,11 +84,39 @@ def test_a_batch_as_one_table_has_them(morning):
     assert table["east.u"][500:].equals(west[:-500])
 
 
-def test_a_build_that_is_no_longer_offered_is_named(morning, run, monkeypatch):
+def test_only_a_plan_of_an_earlier_release_needs_its_builds_on_offer(morning, run, monkeypatch):  # bug 4202
     client = morning.night.client
+    job = client._job_of(run)
+    earlier = replace(job, plan=replace(job.plan, stated=replace(job.plan.stated, inlets=())))
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "_job_of", lambda _: earlier)
+        expected = client.result(run, inputs=True).table()
     offered = client.models()
     offered.models = [each for each in offered.models if each.model != "eastwork/echo"]
     monkeypatch.setattr(client, "models", lambda: offered)
     monkeypatch.setattr(client, "_interfaces", {})
+    assert client.result(run, inputs=True).table().equals(expected)
+    monkeypatch.setattr(client, "_job_of", lambda _: earlier)
     with pytest.raises(Refused, match=r"eastwork no longer offers the build .* of echo"):
         client.result(run, inputs=True)
+
+
+def test_arrays_and_their_elements_are_summed_one_by_one(morning, tmp_path):
+    (tmp_path / "sums.toml").write_text("""step = 1
+stop = 3
+connections = [
+    { from = ["a.Matrix_out", "b.Matrix_out"], to = "b.Matrix_in" },
+    { from = ["a.Matrix_out[1,2]", "b.Matrix_out[1,1]"], to = "c.Matrix_in[2,1]", factor = [1, -10] },
+]
+[units]
+a = { model = "eastwork/echo", parameters.Matrix_in = [1, 2, 3, 4, 5, 6] }
+b = { model = "eastwork/echo" }
+c = { model = "eastwork/echo" }
+""")
+    client = morning.night.client
+    assert client.forecast(tmp_path / "sums.toml").runs
+    [run] = client.wait(client.submit(tmp_path / "sums.toml"))
+    got = client.result(run, inputs=True).table().to_pydict()
+    a, b = got["a.Matrix_out"], got["b.Matrix_out"]
+    assert b[3] == got["b.Matrix_in"][3] == [x + y for x, y in zip(a[2], b[2], strict=True)] != b[2]
+    assert got["c.Matrix_out"][3][3] == got["c.Matrix_in[2,1]"][3] == 2 - 10 * b[2][0]

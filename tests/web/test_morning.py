@@ -134,8 +134,8 @@ def test_a_waiting_run_with_a_long_name_fits_and_its_cancellation_is_told(page, 
     finally:
         night.client.cancel(batch)
         night.fleet.heal("westwork")
-    expect(page).to_have_title(re.compile("^100% "))
-    expect(page.locator(".figure", has_text="Done")).to_contain_text("100%")
+    expect(page).to_have_title(re.compile("^0% "))
+    expect(page.locator(".figure", has_text="Done")).to_contain_text(re.compile(r"Done\s*0%"))
     expect(remark).to_contain_text(re.compile(r"by engineer, \d\d:\d\d"))
     remark.click()
     expect(page.locator(".notice.cancelled")).to_have_text(

@@ -1,4 +1,4 @@
-"""Batches' names on a real fleet: from the command line, from Python and in the dashboard."""
+"""Batches' names and runs' origins on a real fleet: from the command line, Python and the dashboard."""
 
 import json
 
@@ -55,3 +55,13 @@ def test_a_key_is_bound_to_its_name(morning, files):
     assert client.submit(files("a"), name="one", key="k").batch == batch
     with pytest.raises(Refused, match='used with the name "one"'):
         client.submit(files("a"), name="two", key="k")
+
+
+def test_a_branch_links_to_its_parent(morning, browser):
+    file, parent = morning.night.folder / "longer.toml", morning.steady.id
+    file.write_text(f'base = "steady.toml"\nstop = 210\nstart_from = {{ run = "{parent}", at = 200 }}\n')
+    (run,) = morning.night.client.wait(morning.night.client.submit(file))
+    with opened(browser, morning.night.fleet.profile) as page:
+        page.goto(f"{page.origin}#/run/{run.id}")
+        notice = page.locator("p.notice", has_text=f"Starts from {parent} at 200 s.")
+        expect(notice.locator("a")).to_have_attribute("href", f"#/run/{parent}", timeout=90_000)

@@ -55,6 +55,8 @@ def test_curl_submits_once_and_reads_the_same_rows_for_as_long_as_its_token_last
     rows = "".join(f"{k / 4000},{k % 977 / 8}\r\n" for k in range(120_001))  # over 1 MiB, so curl asks first
     table = lab.write("tables/cycle.csv", "time [s],v\r\n" + rows)
     form = scenario("run", "tables/cycle.csv"), "file=@tables/cycle.csv"
+    lab.scenario("own", {"a": "./controller.fmu"})
+    assert "`convoy submit --wait` there" in submit("scenario=@own.toml", key="own", status=400)["error"]
     batch = submit(*form)
     fleet.kill("broker-2")
     assert submit(*form, broker="broker-3") == batch
@@ -73,8 +75,8 @@ def test_curl_submits_once_and_reads_the_same_rows_for_as_long_as_its_token_last
     assert set(re.findall(r'schemas/([^"]+)', json.dumps(described))) == set(
         described["components"]["schemas"]
     )
-    for path in described["paths"]:
-        curl(path.removeprefix("/v1/").format(id=run))
+    for path in described["paths"]:  # there is no earlier run to compare with
+        curl(path.removeprefix("/v1/").format(id=run), status=400 if "compare" in path else 200)
 
     twins = scenario("twins", "x/cycle.csv", '[tables.other]\nfile = "y/cycle.csv"')
     for reason, parts, key in (

@@ -6,7 +6,7 @@ from functools import partial
 from random import Random
 from typing import Protocol
 
-from msgspec import Struct, msgpack, structs
+from msgspec import structs
 
 from convoy.broker.admission import admitter
 from convoy.broker.api import members
@@ -20,14 +20,16 @@ from convoy.broker.cluster import adoption, founding
 from convoy.broker.cluster.addresses import Addresses
 from convoy.broker.cluster.clock import Clock
 from convoy.broker.cluster.context import Cluster
+from convoy.broker.cluster.histories import Histories
 from convoy.broker.directory import entries
 from convoy.broker.directory.catalogue import Catalogue
 from convoy.broker.directory.directory_log import DirectoryLog
 from convoy.broker.directory.entries import Effect, Location
 from convoy.broker.directory.state import Directory
+from convoy.broker.questions import Answerers
 from convoy.broker.restore.receipts import Notary, ReceiptBook
 from convoy.broker.restore.startup_check import REVIEW_S, StartupCheck
-from convoy.broker.runs import precedents, replica_survey, reruns, successors, survival
+from convoy.broker.runs import branches, precedents, reruns
 from convoy.broker.runs.disk_budget import DiskBudget
 from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.local_status import Reporter
@@ -42,9 +44,7 @@ from convoy.broker.upkeep import (
     cut_off,
     effects,
     leaving_hosts,
-    lost_logs,
     pins,
-    reading_back,
     sealing,
     slowness,
     tombstones,
@@ -55,13 +55,13 @@ from convoy.broker.upkeep.orphans import Sweeper
 from convoy.broker.upkeep.removal import BrokerRemoval
 from convoy.broker.upkeep.retention import EXPIRE_S, Retention
 from convoy.capabilities import OURS, Software
-from convoy.errors import Refused, Unavailable
+from convoy.errors import Refused
 from convoy.log.logs import Logs
-from convoy.log.model import DIRECTORY, Origin
+from convoy.log.model import DIRECTORY
 from convoy.master.masters import Masters
 from convoy.master.placement import seat_owners
 from convoy.master.placement.host import REST_S
-from convoy.wire.messages import peers as peer_wire
+from convoy.scenario.model import own_models
 from convoy.wire.messages.hosting import Load, Looked, Offer
 from convoy.wire.messages.leaving import Leave
 from convoy.wire.messages.peers import Beat, PeerMessage, Question, State
@@ -77,18 +77,6 @@ TICK_S = 0.05
 _TICKS_A_BEAT = 5
 _STOPPING_S = 5.0
 _MANY_BROKERS = 10  # while runs wait, each gives every host a receipt a second: as often as runs are admitted
-_APART = (
-    "have data of different histories, and ignore each other. Stop the one that was restored from before an "
-    "override, or that has founded the cluster anew, and empty its `data`"
-)
-_decode_origin = msgpack.Decoder(Origin).decode
-
-
-class Caller(Struct, array_like=True):
-    """What a broker says of itself when it dials another."""
-
-    origin: bytes  # these two are as in its beats
-    code_digest: bytes
 
 
 class Shell(Notary, Protocol):
@@ -139,7 +127,6 @@ class Broker:
         self._founding = founding.summary(founders, replicas, self._first_members)
         self._hosts: dict[str, str] = {}  # those with a link, and their suppliers
         self._linked_peers: set[str] = set()
-        self._unheeded: set[str] = set()  # peers whose last beat was of another history
         self._log_count = 0
         self._heard_elsewhere: list[frozenset[str]] = []
         random = Random(seed)
@@ -148,7 +135,7 @@ class Broker:
         self._peers = peers = Peers(name, tasks, shell.to_peer, self._answer, random.getrandbits(60))
         self._directory = directory = Directory(founders)
         self._directory_log = directory_log = DirectoryLog(directory, logs, peers, tasks, self._applied)
-        self._clock = Clock(name, tasks, directory, logs, seed % (1 << 63))
+        self._clock = Clock(name, tasks, directory, seed % (1 << 63))
         self._clock.tick(now_s, unix_s)
         self.cluster = cluster = Cluster(
             name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
@@ -156,6 +143,7 @@ class Broker:
         )  # fmt: skip
         self._startup_check = startup_check = StartupCheck(cluster, unix_s)
         self.addresses = Addresses(directory, directory_log)
+        self.histories = Histories(cluster, self.addresses)
         self.receipts = ReceiptBook(
             cluster, shell, self._hosts, random.getrandbits(60), startup_check.withholds
         )
@@ -169,7 +157,7 @@ class Broker:
         self.slowness = slowness.Slowness(cluster, Random(seed))
         self._seats = SeatRequests(cluster)
         self._removal = BrokerRemoval(cluster)
-        self.verdicts = Verdicts(cluster)
+        self.verdicts = Verdicts(cluster, held.tables)
         self._builds = CurrentBuilds(cluster, shell.to_host)
         self._dispatcher = dispatcher = Dispatcher(
             cluster, startup_check, held, self.verdicts, random, shell.resolve, self._builds
@@ -181,6 +169,10 @@ class Broker:
         self.ask, self.redeem, self.operators = dispatcher.ask, dispatcher.redeem, dispatcher.operators
         self.membership = dispatcher.operators.membership
         self._inputs = InputService(cluster, self.held)
+        self._answerers = Answerers(
+            cluster, held, self._reporter, self._inputs, self.verdicts, self._seats, startup_check,
+            self.slowness,
+        )  # fmt: skip
         self._leaving = leaving_hosts.LeavingHosts(cluster, startup_check, self.membership.record)
         masters.is_over, masters.epoch_if_placeless = self._sweeper.is_over, held.epoch_if_placeless
         masters.on_bug, masters.on_lead = shell.crashed, precedents.Precedents(cluster).note_led
@@ -202,6 +194,7 @@ class Broker:
         self._tasks.repeat(0.25, self.held.share_room)
         self._tasks.repeat(1.0, self.held.repin)
         self._tasks.repeat(reruns.PERIOD_S, reruns.Reruns(self.cluster).review)
+        self._tasks.repeat(branches.PERIOD_S, self.held.branches.review)
         self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
         self._tasks.repeat(admitter.PERIOD_S, self._when_sure(admitter.Admitter(self.cluster).review))
         self._tasks.repeat(30.0, self._when_sure(self._sweeper.sweep))
@@ -305,7 +298,9 @@ class Broker:
                 logger.error("%s", halt.explanation(self._logs, for_operator=True))
             state = "data lost"
         hosts = self._masters.hosts
-        reach = (sum(map(hosts.reachable, set(self._hosts.values()))), len(self._hosts))
+        # Runs go to the brokers that reach most. A customer must not steer that by dialling only one.
+        suppliers = [each for each in self._hosts.values() if not own_models.is_own(each)]
+        reach = (sum(map(hosts.reachable, set(suppliers))), len(suppliers))
         heard = hosts.heard_just_now()
         beat = Beat(
             self._founding, state, len(self.held.epochs), self._log_count, reach, free_bytes,
@@ -316,13 +311,14 @@ class Broker:
             brokers=self.addresses.own(), lacks_room=lacks_room,
             spare_memory_bytes=self.held.room.spare_bytes,
             brokers_rank=self.addresses.rank(), slow=self.slowness.is_slow,
-            origin=self.origin(),
+            origin=self.histories.origin(),
             code_digest=machine_code.digest(self.operators.code), code_folder=self.operators.code_folder,
             missed_suppliers=frozenset(self._pinning.suppliers - heard), wants_hosts=hosts.is_meeting,
             has_archive=bool(self.cluster.archive.stores.all), trips_ms=self.slowness.trips_ms,
             archive_trouble=self._archive_trouble(),
             archive_reach=self.cluster.archive.stores.reach, directory_master=self._logs.master(DIRECTORY),
-            heard_counts=hosts.heard_counts(),
+            heard_counts=hosts.heard_counts(), commit_s=self.slowness.commit_s,
+            heard_brokers=len(self._peers.beats), lacks_memory=bool(self.held.room.crowded_out()),
         )  # fmt: skip
         beats, nameless = self._peers.beats, structs.replace(beat, heard_hosts=frozenset())
         for peer in sorted(self._linked_peers | {self.name}):
@@ -385,42 +381,6 @@ class Broker:
             return self._masters.hosts.get(peer.name, peer.company).supplier == peer.company
         return peer.role != "broker" or not (peer.name == self.name or self.has_dismissed(peer.name))
 
-    def origin(self) -> bytes:
-        """Of this broker's store."""
-        return msgpack.encode(self._logs.origin)
-
-    def caller(self) -> bytes:
-        """For the `screen` of the broker that it dials."""
-        return msgpack.encode(Caller(self.origin(), self._peers.beats[self.name].code_digest))
-
-    def screen(self, peer: str, encoded: bytes) -> None:
-        """Raises Unavailable for a broker that must get no link. Call it before `admits`."""
-        caller = msgpack.decode(encoded, type=Caller)
-        # Each start has another code. A broker's old machine may come back after the broker has moved.
-        if (beat := self._peers.beats.get(peer)) and beat.code_digest != caller.code_digest:
-            raise Unavailable(f"another {peer} is up in this cluster, so the caller is a copy")
-        self._meet(peer, caller.origin)
-        if peer in self._unheeded:
-            raise Unavailable(f"{peer} and {self.name} {_APART}")
-
-    def _meet(self, peer: str, origin: bytes) -> None:
-        own, other = self._logs.origin, _decode_origin(origin)
-        if not own.is_foreign(other):
-            self._unheeded.discard(peer)
-            return
-        if peer not in self._unheeded:
-            logger.error("%s and %s %s", peer, self.name, _APART)
-            self._unheeded.add(peer)
-            self._peers.lose(peer)
-        # Only a cluster that was there before this one can have added that broker.
-        if own.founding != other.founding and peer not in {
-            *self._directory.brokers,
-            *self.addresses.removed(),
-        }:
-            self._logs.note_loss(
-                f"they have founded a second cluster, and {peer} is of the first: empty their `data`"
-            )
-
     def has_dismissed(self, broker: str) -> bool:
         return broker in self.addresses.removed() or broker in self._logs.past.written_off
 
@@ -443,8 +403,8 @@ class Broker:
                 f"{message.founding}, and {self.name} has {self._founding}"
             )
         if isinstance(message, Beat):
-            self._meet(peer, message.origin)
-        if peer in self._unheeded:
+            self.histories.meet(peer, message.origin)
+        if peer in self.histories.unheeded:
             return
         if isinstance(message, Beat):
             self._clock.hear(peer, message.unix_s)
@@ -459,52 +419,7 @@ class Broker:
         self._shell.directory_changed(self._directory)
 
     async def _answer(self, question: Question) -> object:
-        match question:
-            case peer_wire.Survey():
-                return await self._reporter.survey(question)
-            case peer_wire.Glance():
-                return await admitter.answer(self.cluster, self.held, question)
-            case peer_wire.ReadRows():
-                return await self.held.reader.read_rows(question)
-            case peer_wire.ReadInputs():
-                return await self._inputs.read(question)
-            case peer_wire.ReadJob():
-                return self.held.reader.read_job(question)
-            case peer_wire.ReadEnded():
-                return successors.read_ended(self.cluster, question)
-            case peer_wire.ReadExchange():
-                return self.held.reader.read_exchange(question)
-            case peer_wire.Judge():
-                return await self.verdicts.judge(question.case)
-            case peer_wire.Recall():
-                return await self.verdicts.known_here(question.cases)
-            case peer_wire.ReadTable():
-                return self.held.tables.read(question)
-            case peer_wire.ReadBack():
-                return await reading_back.read_back(self.cluster, question)
-            case peer_wire.ReadArchived():
-                return await self.cluster.archive.lend(question)
-            case peer_wire.Store():
-                return await self.held.store(question)
-            case peer_wire.Propose():
-                return await self._directory_log.serve(question)
-            case peer_wire.Census():
-                return await replica_survey.answer(self.cluster, question)
-            case peer_wire.Rebuild():
-                return await lost_logs.answer(self.cluster, question)
-            case peer_wire.FindExposure():
-                return await survival.answer(self.cluster, question)
-            case peer_wire.AskSeats():
-                return self._seats.answer(question)
-            case peer_wire.GetDoubt():
-                return self._startup_check.answer()
-            case peer_wire.TakeVouching():
-                self._logs.vouch()
-                return True
-            case peer_wire.ReadStopwatch():
-                return self._clock.stopwatch()
-            case peer_wire.GetDelays():
-                return self.slowness.delays(question.watch)
+        return await self._answerers.answer(question)
 
     # Hosts
 

@@ -11,6 +11,7 @@ from msgspec import Raw
 
 from convoy.broker.base.tasks import Future
 from convoy.broker.directory.state import Directory
+from convoy.broker.runs.verdicts import Recalled
 from convoy.wire.jobs.parent import AskBroker, ChildProcess
 from convoy.wire.link.background import Background
 from convoy.wire.messages.verdicts import Case, Judgement
@@ -34,10 +35,10 @@ class JudgeDriver:
     def judge(self, case: Case) -> Future[Judgement]:
         return self._ask(case, Judgement(error="its judge failed; the broker's log has the details"))
 
-    def recall(self, cases: list[Case]) -> Future[list[Raw]]:
+    def recall(self, cases: list[Recalled]) -> Future[list[Raw]]:
         return self._ask(cases, [])
 
-    def _ask(self, task: Case | list[Case], otherwise: Any) -> Future[Any]:
+    def _ask(self, task: Case | list[Recalled], otherwise: Any) -> Future[Any]:
         async def run() -> None:
             outcome = None
             with contextlib.suppress(OSError):  # no process can be started just now

@@ -4,18 +4,21 @@ so a party that speaks out of its role only gets its link closed."""
 import logging
 import time
 from collections import deque
-from functools import partial
+from functools import cached_property, partial
 
 from msgspec import DecodeError, Raw, Struct, ValidationError, msgpack, structs
 
 from convoy import capabilities
+from convoy.broker.base import own_hosts
 from convoy.broker.broker import Broker
+from convoy.broker.departures import Departures
 from convoy.broker.inbox import Inbox
 from convoy.broker.storage.sqlite_store import Damaged
 from convoy.broker.takeover_priority import TakeoverPriority
 from convoy.errors import Refused
 from convoy.log.messages import BriefEnvelope, Envelope
 from convoy.master.copies.roster import run_of
+from convoy.scenario.model import own_models
 from convoy.shares import Owner
 from convoy.wire.link.abridging import Abridging
 from convoy.wire.link.channel import Link
@@ -25,8 +28,18 @@ from convoy.wire.messages.hosting import Interfaces, Load, Looked, Message, Offe
 from convoy.wire.messages.peers import Beat, BriefBeat, PeerMessage, State
 from convoy.wire.messages.receipts import Receipt, Receipts
 from convoy.wire.messages.requests import MAX_OPEN_REQUESTS, Failure, Given, Reply, Rows, SharedTable, Shown
+from convoy.wire.messages.saved_inputs import SavedInputs
 from convoy.wire.messages.seating import Ledger
-from convoy.wire.messages.stepping import Attached, Declined, Failed, ForCopy, FromHost, Reading, Strays
+from convoy.wire.messages.stepping import (
+    Attached,
+    Declined,
+    Failed,
+    ForCopy,
+    FromHost,
+    Inputs,
+    Reading,
+    Strays,
+)
 from convoy.wire.trust.identity import Identity
 
 log = logging.getLogger(__name__)
@@ -42,6 +55,7 @@ _PARTY_REQUESTS_AT_ONCE = 64
 _PARTY_UNREAD_BYTES = 128 << 20
 _OVER_BUDGET = f"the open requests of these credentials would take over {PARTY_REQUEST_BYTES >> 20} MiB"
 
+_SMALL_BLOCK_BYTES = 4096
 INBOX_BYTES = 256 << 20  # of all hosts' messages
 _DECODED_BYTES = 256  # what a message takes beyond its bytes
 # Their lists can take many times their bytes once decoded, so they wait encoded.
@@ -162,13 +176,30 @@ class HostLinks:
 
     def send(self, host: str, message: Message) -> None:
         if link := self._links.get(host):
-            if getattr(message, "bulk", False):
+            bulk = message if type(message) is Inputs and message.bulk else None
+            is_small = bulk and len(bulk.rows) <= _SMALL_BLOCK_BYTES and not link.backlog_bytes
+            if bulk and is_small and self._departures.join(host, bulk):
+                return
+            self._departures.send_now(host)
+            if bulk or type(message) is SavedInputs:
                 link.send_bulk(message)
             else:
                 link.send(message, self.inbox.gathering_s)
-            if link.is_full and not link.on_room:
-                self.broker.cluster.masters.host_backlogged(host, True)
-                link.on_room = partial(self._note_room, link)
+            self._watch_room(link)
+
+    def _send_all(self, host: str, messages: list[Inputs]) -> None:
+        if link := self._links.get(host):
+            link.send_all(messages)
+            self._watch_room(link)
+
+    def _watch_room(self, link: Link) -> None:
+        if link.is_full and not link.on_room:
+            self.broker.cluster.masters.host_backlogged(link.peer.name, True)
+            link.on_room = partial(self._note_room, link)
+
+    @cached_property
+    def _departures(self) -> Departures:
+        return Departures(self.broker.cluster.masters.switchboard, self._send_all)
 
     def _note_room(self, link: Link) -> None:
         if self._links.get(link.peer.name) is link and not link.on_room:
@@ -178,6 +209,12 @@ class HostLinks:
         for link in list(self._links.values()):
             link.close(reason)
 
+    def require_room(self, host: Identity) -> None:
+        """No operator has counted a customer's own hosts, as invitations count a supplier's."""
+        others = (name for name, link in self._links.items() if link.peer.company == host.company)
+        if own_models.is_own(host.name) and len({host.name, *others}) > own_hosts.MOST_HOSTS:
+            raise Refused(f"{host.company} hosts its own models in {own_hosts.MOST_HOSTS} programs already")
+
     def connected(self, link: Link) -> None:
         if earlier := self._links.get(link.peer.name):
             earlier.close("the host connected again; are two hosts using the same credentials?")
@@ -186,9 +223,15 @@ class HostLinks:
         self.inbox.shares = self.broker.cluster.masters.shares
         self.broker.host_connected(link.peer, time.monotonic(), link.software)
         link.on_arriving = partial(self.broker.cluster.masters.host_arriving, link.peer.name)
+        # The rows of lent loops pass the inbox by, as they take less time than it would.
+        link.sift = partial(self.broker.cluster.masters.route, link.peer.name, time.monotonic)
         log.info("host connected", extra={"host": link.peer.name, "supplier": link.peer.company})
 
     def received(self, link: Link, message: FromHost) -> None:
+        if is_own := own_models.is_own(link.peer.name):
+            if (screened := own_hosts.screened(message)) is None:
+                return
+            message = screened
         if type(message) is Load:
             link.rest(message.rest_s)
             self._take((link, message, 0), time.monotonic())
@@ -196,8 +239,11 @@ class HostLinks:
         encoded = msgpack.encode(message) if type(message) in _GROWING else b""
         size_bytes = _DECODED_BYTES + max(link.parcel_bytes // link.parcel_messages, len(encoded))
         self._waiting_bytes += size_bytes
-        arrival, owner = (link, encoded or message, size_bytes), None
-        if isinstance(message, ForCopy):
+        arrival = link, encoded or message, size_bytes
+        owner: Owner | None = None
+        if is_own:
+            owner = own_models.company_of(link.peer.company), ""
+        elif isinstance(message, ForCopy):
             batch = self.broker.cluster.directory.batches.get(message.copy.partition("-")[0])
             owner = (batch.customer, batch.submitted_by) if batch else None
         elif type(message) is Interfaces:  # its host awaits the answer, so others may overtake it
@@ -242,6 +288,7 @@ class HostLinks:
     def disconnected(self, link: Link) -> None:
         if self._links.get(link.peer.name) is link:
             del self._links[link.peer.name]
+            self._departures.forget(link.peer.name)
             self.broker.host_lost(link.peer.name, time.monotonic())
             log.warning("host lost", extra={"host": link.peer.name, "reason": link.close_reason})
 

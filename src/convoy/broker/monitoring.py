@@ -100,7 +100,7 @@ class Monitor(Collector):
         up = {name: name in cluster.peers.beats for name in cluster.directory.brokers}
         yield _labelled("broker_up", "1 if this broker hears that one", "peer", up)
         slow = {name: each.slow for name, each in cluster.peers.beats.items()}
-        yield _labelled("broker_slow", "1 if that one gives way, as hosts wait long for it", "peer", slow)
+        yield _labelled("broker_slow", "1 if that one gives way, being slower than the others", "peer", slow)
         for name, text, value in (
             ("caught_up", "1 if it holds all that it should", beat.state == "up"),
             ("disk_failed", "1 if its disk takes no writes", beat.state == "disk failed"),

@@ -23,6 +23,7 @@ from convoy.broker.cluster.sign_outs import DirectorySignOuts
 from convoy.broker.directory.kept_list import KeptList
 from convoy.broker.directory.state import Directory
 from convoy.broker.gc_schedule import Collector
+from convoy.broker.inbox import Inbox
 from convoy.broker.judge_driver import JudgeDriver
 from convoy.broker.known_keys import KnownKeys
 from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
@@ -128,6 +129,8 @@ class Service:
             secrets.randbits(128), time.monotonic(), time.time(),
         )  # fmt: skip
         self._peers.broker = self._hosts.broker = self._clients.broker = broker
+        self._reviews = Inbox(broker.cluster.masters.tend)
+        broker.cluster.masters.put_off = self._reviews.put
         self._keys = KnownKeys(self._credentials, broker.cluster.directory, broker.membership)
         broker.slowness.cpu_s = time.thread_time
         stores = broker.cluster.archive.stores
@@ -227,7 +230,7 @@ class Service:
                 log.warning("the broker was busy or paused", extra={"seconds": round(now_s - due_s, 2)})
             due_s = now_s + TICK_S
             try:
-                self.broker.tick(now_s, time.time(), self._hosts.inbox.wait_s)
+                self.broker.tick(now_s, time.time(), max(self._hosts.inbox.wait_s, self._reviews.wait_s))
             except Exception as error:  # were one run able to end a broker, it would end its heirs too
                 self.crashed(error)
             capabilities.require(self.broker.cluster.directory.adopted, "the cluster", "this broker")
@@ -251,7 +254,7 @@ class Service:
 
     def _screen(self, peer: str, caller: bytes) -> None:
         if peer not in self._disk.logs.past.written_off:  # `_accept` tells that one to stop
-            self.broker.screen(peer, caller)
+            self.broker.histories.screen(peer, caller)
 
     def _accept(self, peer: Identity) -> tuple[Handler, Any] | None:
         if not self.broker.admits(peer):
@@ -260,6 +263,8 @@ class Service:
             return None
         if self._standing.dismissed and peer.role != "broker":
             raise Unavailable(self._standing.dismissal)  # so that the caller tries another broker
+        if peer.role == "host":
+            self._hosts.require_room(peer)
         links: dict[str, PeerLinks | HostLinks] = {"broker": self._peers, "host": self._hosts}
         handler = links.get(peer.role, self._clients)
         return handler, handler.message_type
@@ -350,7 +355,7 @@ class Service:
                 self._peers,
                 self._peers.message_type,
                 self._route,
-                self.broker.caller,
+                self.broker.histories.caller,
             )
             dialer.start()
         for name, others in self.broker.addresses.others().items():

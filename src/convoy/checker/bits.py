@@ -9,10 +9,11 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet
 
 from convoy.checker import lockstep
 from convoy.checker.events import Manifest, Rows, told
-from convoy.checker.record import Record
+from convoy.checker.record import Record, given_path
 
 _MOST_PROCESSES = 4
 
@@ -25,7 +26,17 @@ def references(record: Record) -> dict[Path, lockstep.Columns]:
     processes = min(len(os.sched_getaffinity(0)), _MOST_PROCESSES)
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
         models = [record.folder / "models"] * len(counts)
-        return dict(zip(counts, pool.map(lockstep.run, counts, models, counts.values()), strict=True))
+        return dict(zip(counts, pool.map(_reference, counts, models, counts.values()), strict=True))
+
+
+def _reference(file: Path, models: Path, count: int) -> lockstep.Columns:
+    """Every run of a coupled scenario must have had the same inputs, and its results hold those too."""
+    if "coupling" not in lockstep.read(file):
+        return lockstep.run(file, models, count)
+    table = pyarrow.parquet.read_table(given_path(file))
+    given = {name: table[name].to_numpy() for name in table.column_names}
+    rows = lockstep.run(file, models, min(count, table.num_rows), given)
+    return rows | {name: column[: len(rows["time"])] for name, column in given.items() if name not in rows}
 
 
 def _can_end_early(file: Path) -> bool:

@@ -1,4 +1,20 @@
-"""The list of faults that someone made from outside: a CSV file with Unix times."""
+"""faults.csv: the faults that someone made from outside.
+
+    effect,nodes,began_s,held_s,lifted_s,ended_s,what
+    outage,north-1 voltcell,1799105400.2,1799105401.0,1799105405.3,1799105406.1,power loss
+
+Each was surely in force from `held_s` to `lifted_s`, and may have been from `began_s` to `ended_s`. These are
+Unix times, so keep the clocks within those margins. `nodes` names brokers, sites, hosts or suppliers.
+
+    outage    Each node is dead, paused or cut off from all brokers and hosts.
+    partial   Some of their links fail, or fail one way.
+    worker    One of the host's workers is killed or paused, which excuses one run.
+    drain     The host is draining.
+    guest     A broker that the profile lacks is a member. If it stays, the last two times are 1e12. This
+              comes before other lines that name it.
+    removal   A broker is being removed. If it is dead, list an `outage` too.
+    harmless  A fault of a scout or a vault, or a changed round trip. It excuses nothing.
+"""
 
 import csv
 from collections.abc import Iterator

@@ -1,7 +1,7 @@
 """What a scenario means, as a plain loop over FMPy calls, written from docs/scenarios.md.
 
 It knows numeric and Boolean scalars, parameters without units, units' own steps, delays, periods, means,
-events, `factor`, `offset`, `map`, resolutions, `keep`, plain tables, and stops on plain numbers. `read`
+sums, events, `factor`, `offset`, `map`, resolutions, `keep`, plain tables, and stops on plain numbers. `read`
 refuses all else.
 """
 
@@ -21,7 +21,8 @@ from convoy.checker.system import System, fits
 Columns = dict[str, np.typing.NDArray[Any]]
 
 _KEYS = {
-    "scenario": {"step", "stop", "units", "connections", "resolutions", "stops", "keep", "tables", "events"},
+    "scenario": {"step", "stop", "units", "connections", "resolutions", "stops", "keep", "tables", "events"}
+    | {"coupling"},
     "event": {"input", "at", "until", "set", "add"},
     "table": {"file"},
     "unit": {"model", "parameters", "start", "tolerance", "may_end", "step", "any_step", "needs_stop"},
@@ -68,9 +69,14 @@ def _is_met(stop: dict[str, Any], column: int, rows: list[list[Any]], step_s: fl
     return not any(low <= rows[k][column] <= high for k in range(len(rows) - 1, first - 1, -1))
 
 
-def run(path: Path, models: Path, count: int) -> Columns:
-    """Up to `count` rows of the result. It loads the models, so call it in a process of its own."""
+def run(path: Path, models: Path, count: int, given: Columns | None = None) -> Columns:
+    """Up to `count` rows of the result. It loads the models, so call it in a process of its own.
+
+    With `[coupling]` it needs the inputs that the run was `given`, and raises ValueError if one is outside
+    its band.
+    """
     scenario = read(path)
+    scenario["given"] = given
     scenario["table_columns"] = tables.columns(scenario, path.parent)
     step_s, models = float(scenario["step"]), models.absolute()
 

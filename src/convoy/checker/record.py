@@ -3,7 +3,7 @@
 *.jsonl      events, one a line, in any order
 faults.csv   every fault, if they were made from outside
 rows/        the rows that clients got, in Arrow pieces that are named after their hash
-scenarios/   the files that were submitted
+scenarios/   the files that were submitted, and for a coupled one `convoy reference --inputs`
 models/      SUPPLIER/MODEL.fmu
 """
 
@@ -37,6 +37,11 @@ from convoy.checker.events import (
 _PIECE_ROWS = 2048
 
 E = TypeVar("E", bound=Event)
+
+
+def given_path(scenario: Path) -> Path:
+    """Of the inputs that one undisturbed computation of a coupled scenario gave its units."""
+    return scenario.with_suffix(".parquet")
 
 
 class Writer:

@@ -11,7 +11,7 @@ from typing import Any
 
 from fmpy.fmi1 import FMICallException
 
-from convoy.checker.system import Row, System
+from convoy.checker.system import Row, System, terms
 
 
 class _Search:
@@ -22,10 +22,9 @@ class _Search:
         self._late: dict[str, int] = {}  # by unit: its turn within its loop
         self._moment = "setup"
         self._unsound: list[str] = []  # the units that gave a NaN or an infinity, earliest first
-        ends = [
-            (w["from"].partition(".")[0], w["to"].partition(".")[0]) for w in scenario.get("connections", [])
-        ]
-        self._rounds = max(len(scenario["units"]), min(len(ends) + 1, 100))
+        wires = scenario.get("connections", [])
+        ends = [(t["from"].partition(".")[0], t["to"].partition(".")[0]) for w in wires for t in terms(w)]
+        self._rounds = max(len(scenario["units"]), min(len(wires) + 1, 100))
         self._fed = {consumer for _, consumer in ends}
         self._upstream = {name: {name} for name in scenario["units"]}
         for _ in self._upstream:

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from convoy.checker.bands import Band, in_loops_across_suppliers
 from convoy.checker.instance import Instance
 
 Row = list[Any]
@@ -21,6 +22,13 @@ _FLOATS = ("Real", "Float64", "Float32")
 
 def fits(name: str, pattern: str) -> bool:
     return fnmatch.fnmatchcase(name, pattern.replace("[", "[[]"))
+
+
+def terms(wire: dict[str, Any]) -> list[dict[str, Any]]:
+    """A connection for each output that this one adds up."""
+    count = len(wire["from"]) if isinstance(wire["from"], list) else 1
+    lists = [key for key in ("from", "factor", "offset") if isinstance(wire.get(key), list)]
+    return [wire | {key: wire[key][at] for key in lists} | {"is_sum": count > 1} for at in range(count)]
 
 
 class System:
@@ -45,7 +53,7 @@ class System:
         }
         self._wires: dict[str, list[_Wire]] = {name: [] for name in self.units}
         order = TopologicalSorter[str](dict.fromkeys(self.units, ()))
-        for wire in map(dict, scenario.get("connections", [])):
+        for wire in (term for each in scenario.get("connections", []) for term in terms(each)):
             producer, consumer = wire["from"].partition(".")[0], wire["to"].partition(".")[0]
             self._wires[consumer].append(self._wire(wire))
             if wire.get("delay_steps") == 0 and producer in self.units:
@@ -55,6 +63,34 @@ class System:
         for event in scenario.get("events", []):
             name, _, variable = event["input"].partition(".")
             self._events[name].append((variable, event))
+        self._bands = self._find_bands(scenario["coupling"]) if "coupling" in scenario else {}
+
+    def _find_bands(self, coupling: dict[str, float]) -> dict[str, tuple[Band, int, float]]:
+        """By UNIT.INPUT: its signal's band and place in a row, and the size of its factor."""
+        suppliers = {
+            name: table["model"].partition("/")[0] for name, table in self._scenario["units"].items()
+        }
+        wires = [(name, *wire) for name, own in self._wires.items() for wire in own]
+        ends = [(wire["from"].partition(".")[0], name) for name, wire, _, _ in wires]
+        loose, bands = in_loops_across_suppliers(ends, suppliers), {}
+        for pair, (name, wire, column, variable) in zip(ends, wires, strict=True):
+            if pair in loose and isinstance(column, int) and "resolution" not in wire and not wire["is_sum"]:
+                output = self.outputs[wire["from"]][1]
+                if {output.type, self.units[name].variables[variable].type} <= {"Real", "Float64"}:
+                    nominal = float(output.nominal or getattr(output.declaredType, "nominal", None) or 1)
+                    band = Band(coupling["within"], coupling.get("within_change", 0.0), nominal)
+                    bands[wire["to"]] = band, column, abs(wire.get("factor", 1.0))
+        return bands
+
+    def _as_given(self, name: str, inputs: dict[str, Any], k: int) -> dict[str, Any]:
+        """Each banded input gets what the run says that it got, if that is allowed."""
+        for variable, exact in inputs.items():
+            if (target := f"{name}.{variable}") in self._bands:
+                (band, _, factor), given = self._bands[target], float(self._scenario["given"][target][k])
+                if given != exact and not abs(given - exact) <= factor * band.width:
+                    raise ValueError(f"in step {k}, {target} got {given!r}, which is too far from {exact!r}")
+                inputs[variable] = given
+        return inputs
 
     def _steps(self, seconds: float) -> int:
         return round(seconds / float(self._scenario["step"]))
@@ -104,10 +140,12 @@ class System:
     def step(self, rows: list[Row]) -> None:
         """Adds the next row."""
         k = len(rows)
+        for band, column, _ in self._bands.values():
+            band.note(rows[-1][column])
         rows.append(row := list(rows[-1]))
         for name in self._order:
             if k % self.units[name].every == 0:
-                self._call(name).set_inputs(self._inputs(name, rows, k), k)
+                self._call(name).set_inputs(self._as_given(name, self._inputs(name, rows, k), k), k)
                 self.units[name].step(k)
                 for column in self._columns[name]:
                     *_, getter, reference = self._getters[column]
@@ -115,13 +153,14 @@ class System:
 
     def _inputs(self, name: str, rows: list[Row], k: int) -> dict[str, Any]:
         unit, inputs = self.units[name], {}
-        m = unit.every
+        m, sums, unread = unit.every, dict[str, float](), set[str]()
         for wire, column, variable in self._wires[name]:
             delay, period = wire.get("delay_steps", 1), wire.get("sample_steps", 1)
             last = (max(k - m + 1 - delay, 0) if delay else k) // period * period
             read = [max(last - back, 0) for back in reversed(range(m if k and wire.get("average") else 1))]
             value, *later = (rows[row][column] if isinstance(column, int) else column[row] for row in read)
-            if value is None:
+            if value is None or variable in unread:
+                unread.add(variable)
                 inputs[variable] = self._start_value(name, variable) or 0
                 continue
             if unit.variables[variable].type in _FLOATS:
@@ -130,6 +169,8 @@ class System:
                 value /= len(read)
             if "factor" in wire or "offset" in wire:
                 value = wire.get("factor", 1.0) * value + wire.get("offset", 0.0)
+            if wire["is_sum"]:
+                sums[variable] = value = sums[variable] + value if variable in sums else value
             if "resolution" in wire:
                 value = float(np.rint(value / wire["resolution"])) * wire["resolution"] + 0.0
             inputs[variable] = wire["map"].get(value, value)

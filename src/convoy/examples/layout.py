@@ -45,10 +45,13 @@ class Scenario:
     keep: list[str] = field(default_factory=list)
     label: str = ""  # it ends the file's name
     sections: dict[str, Any] = field(default_factory=dict)  # further ones, such as checks
+    solver: str | None = None
 
     def text(self, steps: int) -> str:
         # tomli_w would put these short tables inline, which is not how the docs show a scenario.
         parts = [f"# {self.comment}\nstep = {STEP_S}\nstop = {round(steps * STEP_S, 6)}\n"]
+        if self.solver:
+            parts[0] += f'solver = "{self.solver}"\n'
         if self.keep:
             parts[0] += f"keep = {json.dumps(self.keep)}\n"
         parts += [f'[tables.{name}]\nfile = "../tables/{name}.csv"\n' for name in self.tables]

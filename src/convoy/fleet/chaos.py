@@ -28,6 +28,7 @@ _COSTLY_SUBSTEPS = 8000  # cheap models are quicker to replay, and never get a s
 _BYSTANDER_STEPS = 1500  # half a minute without scouts
 _LONG_EVERY_S = 20.0  # of short faults, between long ones
 _BETWEEN_SITES_MS = 10
+_COUPLING = "[coupling]\nwithin = 1e-5\nwithin_change = 0.1\nspan_steps = 256\n"
 _RECOVERY_TARGET_S = 0.1  # so that even these short runs take snapshots
 
 
@@ -48,6 +49,7 @@ class Options:
     scoutless: float = 0.15
     sites: int = 1
     mixed: bool = False  # scenarios get units' own steps, same-step connections, means and events
+    coupled: bool = False  # within a band, in short spans
     images: bool = True  # the examples' models are pure. Without images, second copies use their saved states
 
 
@@ -137,6 +139,8 @@ def _write_example(folder: Path, options: Options) -> list[Path]:
         files[-1].write_text(example.scenarios[-1].text(min(options.steps, _BYSTANDER_STEPS)))
     for file in files[: options.runs] if options.mixed else ():
         mix(file, folder / "models", Random(f"{options.seed}/{file.name}"))
+    for file in files[: options.runs] if options.coupled else ():
+        file.write_text(f"{file.read_text()}\n{_COUPLING}")
     fleet = tomllib.loads(example.fleet_text())
     fleet["brokers"] = {"count": options.brokers, "replicas": options.replicas, "witness": options.witness}
     fleet["brokers"] |= {"sites": options.sites, "round_trip_ms": _BETWEEN_SITES_MS}

@@ -37,9 +37,11 @@ from convoy.checker.events import (
     Status,
     Submit,
 )
-from convoy.checker.record import Writer
+from convoy.checker.record import Writer, given_path
 from convoy.client.api import Client, load_scenarios
+from convoy.client.results.selection import Selection
 from convoy.errors import ConvoyError, Refused
+from convoy.reference.results import reference_results
 from convoy.scenario.model.definition import Scenario
 from convoy.wire.messages import requests
 from convoy.wire.messages.status import RunStatus
@@ -84,7 +86,11 @@ class Customers:
         shutil.copytree(models, folder / "models")
         (folder / "scenarios").mkdir()
         for name, file in zip(self._scenarios, files, strict=True):
-            _copy_with_tables(file, folder / "scenarios" / name)
+            _copy_with_tables(file, copy := folder / "scenarios" / name)
+            if (coupled := self._scenarios[name]).within:
+                with reference_results([coupled], models, Selection(inputs=True)) as (undisturbed,):
+                    undisturbed.write(given_path(copy))
+        self._with_inputs: set[str] = set()  # the names of coupled runs
         self._profiles: dict[str | None, Path] = {None: profile}
         self._profiles.update(_one_for_each_broker(profile, folder).items())
         self._workload, self._seed, self._tag = workload, workload.seed, f"chaos{secrets.token_hex(3)}"
@@ -199,6 +205,8 @@ class Customers:
         """
         scenarios = [replace(self._scenarios[file], name=name) for name, file in files.items()]
         valid, scouts = dice.random() > 0.1 or valid, dice.random() > self._workload.scoutless
+        self._with_inputs.update(coupled := [each.name for each in scenarios if each.within])
+        scouts |= bool(coupled)
         priority = dice.choice([0, 0, 0, 0, 1, -1])
         if not valid:
             units = {
@@ -298,7 +306,8 @@ class Customers:
 
     def _fetch(self, client: Client, run: str, whole: bool = False, **sent: Any) -> None:
         def ask() -> dict[str, Any]:
-            table = client.result(run, partial=not whole).table()
+            inputs = self._runs[run].name in self._with_inputs
+            table = client.result(run, partial=not whole, inputs=inputs).table()
             said = json.loads(table.schema.metadata[b"convoy.manifest"])
             builds = {name: unit["sha256"] for name, unit in said["scenario"]["units"].items()}
             manifest = Manifest(said["rows"], said["partial"], said["digest"], builds)

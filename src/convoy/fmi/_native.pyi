@@ -17,10 +17,14 @@ ANSWER_AT: int
 VARIABLE_READ: int
 VARIABLE_UNREAD: int
 VARIABLE_LEFT_OUT: int
+MAILBOX_OFFSET: int
+MAILBOX_BYTES: int
 FIRST_TROUBLE_SIGNAL: int
 LOG_FLAGS: int
 SCRIPT_AT: int
 PROGRESS_AT: int
+MAPPINGS_TOP: int
+STARTING_END: int
 OWN_END: int
 TROUBLE_ERRORS: bytes
 
@@ -59,8 +63,8 @@ class Line:
     def close(self) -> None: ...
 
 def follow_units() -> None: ...
-def shift_addresses(number: int, /) -> None:
-    """Forks with different numbers give their models' stacks and libraries different addresses."""
+def shift_addresses(line: int, /) -> None:
+    """Forks that compute different lines give their models' stacks and libraries different addresses."""
 
 def put_own_names_first(never_own: bytes, allocating: bytes, at_once: bool, /) -> None:
     """In all that this process loads from now on, or else from a model's first `dlopen`.

@@ -7,7 +7,6 @@ from itertools import islice
 from msgspec.structs import replace
 
 from convoy.fmi.run import leave
-from convoy.host.admission.shedding import Shedding
 from convoy.host.base.io_interface import Shell
 from convoy.host.copy import HostedCopy
 from convoy.host.hosting import Hosting, must_finish_here
@@ -42,6 +41,9 @@ from convoy.wire.messages.stepping import (
 TICK_S = 0.5
 _STRAY_TICKS = 4
 _DEPOSIT_TICKS = 40
+# While so many copies step through mailboxes, tending them at each tick would cost more than their steps,
+# and tending all at once would hold those up. So each tick tends one of so many shifts.
+_MANY_FLOWING, _SHIFTS = 32, 3
 _RECOVERIES_FIRST_S = 3.0  # its memory is at first for the runs that lost it with this host
 
 
@@ -50,7 +52,6 @@ class Agent(Hosting):
 
     def __init__(self, config: HostConfig, library: Library, shell: Shell) -> None:
         super().__init__(config, library, shell)
-        self._shedding = Shedding(config.cores)
         self.has_restarted = False  # so runs under way may have lost their places here
         self.surroundings: tuple[str, ...] = ()  # see `Offer`
         self.probes_behind_runs: set[str] = set()  # models whose probes may have to wait until a run ends
@@ -65,6 +66,8 @@ class Agent(Hosting):
         self._was_draining = False, False  # with `disk_failed`, at the last tick
         self._heir_cores = config.cores  # with no other host, it is its own heir
         self._tick_s = shell.now_s()
+        self._flowing = 0  # about how many copies step through mailboxes
+        self._replays = SharedReplays((), config.cores)
         self._ticks = 0
 
     def heard_from(self, brokers: Iterable[str]) -> bool:
@@ -73,6 +76,7 @@ class Agent(Hosting):
     def offer(self) -> None:
         for broker in self._pulses:
             self._offer_to(broker)
+        self._unlimited.clear()
         self._turn_away(self._lost_if_refused)
 
     def _lost_if_refused(self, place: Reserve) -> Lost | None:
@@ -106,13 +110,14 @@ class Agent(Hosting):
         room = config.cores, config.memory_bytes
         unready = sorted(self.library.unready)
         offer = Offer(models, *room, self.statement, *distrusted, unready, self.library.coming)
-        offer.surroundings = self.surroundings
+        offer.surroundings, offer.shares_vault = self.surroundings, config.shares_vault
         offer.unoffered = dict(self.library.unoffered)
         self.shell.send(broker, offer)
 
     def policy_changed(self, before: HostConfig) -> None:
         """Ends what is no longer allowed. `before` has the policy that held until now."""
         self.meter.limit_scouts(self.config.scout_cores)
+        self._unlimited.clear()
         self._turn_away(self._declined_if_refused)
         for hosted in list(self.copies.values()):
             place, master = hosted.place, hosted.master
@@ -177,10 +182,6 @@ class Agent(Hosting):
             hosted = self.copies.get(message.copy)
             if hosted is not None and hosted.master == broker:
                 hosted.receive(message)
-                if message.copy in self.places.starts.under_way:  # its models are loaded
-                    self.places.starts.drop(message.copy)
-                    self._review_due = True
-                    self.on_room()
             return
         match message:
             case Pulse():
@@ -196,9 +197,6 @@ class Agent(Hosting):
                     self.unlike_scouts.update(message.unlike_scouts)
                     self.on_unfaithful()
                 self.note_lost_scouts(message.lost_scouts)
-                self._shedding.usual_steps_per_s = message.usual_steps_per_s
-                if message.level:
-                    self._shedding.note_level(message.level, self.shell.now_s())
                 if is_question:
                     self._report(broker)
             case Tally():
@@ -244,16 +242,7 @@ class Agent(Hosting):
         masterless = [hosted.place for hosted in self.copies.values() if not hosted.master]
         for copy in self.seats.abandoned(masterless, self.places.seatless, min(elapsed_s, 2 * TICK_S)):
             self.evict(self.copies[copy])
-        replay_times_s = (hosted.snapshotting.cost.replay_s for hosted in self.copies.values())
-        replays = SharedReplays(replay_times_s, self._heir_cores)
-        for hosted in list(self.copies.values()):
-            self._note_deposit(hosted)
-            # Time that this host spent paused does not count against a model.
-            hosted.tick(min(elapsed_s, 2 * TICK_S), replays)
-        stuck = ((copy, why) for copy, hosted in self.copies.items() if (why := hosted.stuck))
-        self._stuck = dict(islice(stuck, MOST_STUCK))
-        self._shed(elapsed_s, replays)
-        take_due([hosted.snapshotting for hosted in self.copies.values()], replays, self.config, now_s)
+        self._tend_copies(min(elapsed_s, 2 * TICK_S), now_s)  # a pause does not count against a model
         if self.draining:
             self._turn_away(lambda place: None if must_finish_here(place) else Lost(place.copy))
         if (
@@ -266,7 +255,6 @@ class Agent(Hosting):
             self._review_due = True
         is_still_short = self.meter.is_short(self.config.cores) and self.meter.is_short_now
         self._review_due |= self.places.tick(elapsed_s, is_still_short)
-        self._review_due |= self.places.note_idle([t.place for t in self.copies.values() if t.is_idle(now_s)])
         self.review()
         strays = {}
         if self._ticks % _STRAY_TICKS == 0:
@@ -280,10 +268,28 @@ class Agent(Hosting):
             if strays:
                 self.shell.send(broker, Strays(strays))
 
-    def _shed(self, elapsed_s: float, replays: SharedReplays) -> None:
-        copies = {hosted.burden: hosted for hosted in self.copies.values()}
-        for burden, taker in self._shedding.tick(copies, elapsed_s, self.shell.now_s()):
-            copies[burden].tell_outlook(replays, taker)
+    def _tend_copies(self, watched_s: float, now_s: float) -> None:
+        shifts = _SHIFTS if self._flowing >= _MANY_FLOWING else 1
+        due, is_first = [], self._ticks % shifts == 0
+        for hosted in self.copies.values():
+            hosted.unwatched_s += watched_s
+            if (hosted.number - self._ticks) % shifts == 0:
+                due.append(hosted)
+        self._flowing = shifts * sum([hosted.note_passed() for hosted in due])
+        if is_first:
+            replay_times_s = (hosted.snapshotting.cost.replay_s for hosted in self.copies.values())
+            self._replays = SharedReplays(replay_times_s, self._heir_cores)
+        for hosted in due:
+            self._note_deposit(hosted)
+            hosted.tick(self._replays, shifts)
+        if is_first:
+            self._review_copies(self._replays, now_s)
+
+    def _review_copies(self, replays: SharedReplays, now_s: float) -> None:
+        stuck = ((copy, why) for copy, hosted in self.copies.items() if (why := hosted.stuck))
+        self._stuck = dict(islice(stuck, MOST_STUCK))
+        take_due([hosted.snapshotting for hosted in self.copies.values()], replays, self.config, now_s)
+        self._review_due |= self.places.note_idle([t.place for t in self.copies.values() if t.is_idle(now_s)])
 
     def _report(self, broker: str) -> None:
         offset_s, meter, started = self._pulses[broker], self.meter, self.places.started
@@ -293,8 +299,7 @@ class Agent(Hosting):
             started.memory_bytes,
         )
         load.busy_cores, load.slowdown, load.lag_s = meter.busy_cores, meter.slowdown, meter.lag_s
-        load.wanted_cores, load.steady_cores = meter.wanted_cores, self._shedding.steady_cores
-        load.steps_per_s, load.stuck = self._shedding.steps_per_s, self._stuck
+        load.wanted_cores, load.stuck = meter.wanted_cores, self._stuck
         load.units, load.draining, load.disk_failed = self.units, self.draining, self.disk_failed
         load.seated = {name: count for name in self._rationed if (count := started.instances[name])}
         load.step_cpu_s, load.scout_cpu_s = meter.step_cpu_s, meter.scout_cpu_s

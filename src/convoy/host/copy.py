@@ -7,14 +7,15 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Literal, Protocol
+from zlib import crc32
 
 from msgspec.structs import replace
 
 from convoy.fmi.package.model import Model
 from convoy.fmi.package.symbols import UNBOUND_STATUS
 from convoy.fmi.run import leave
+from convoy.fmi.run.scout_process import PATIENCE_TIMES
 from convoy.fmi.sandbox import trouble
-from convoy.host.admission.shedding import Burden
 from convoy.host.admission.turns import Gate, Turns
 from convoy.host.base.io_interface import DISK_FULL, Shell
 from convoy.host.base.worker_messages import (
@@ -28,12 +29,12 @@ from convoy.host.base.worker_messages import (
     ToWorker,
     WarningText,
 )
-from convoy.host.load.copy_cost import Gauge
-from convoy.host.load.host_load import ANSWER_CPU_S, Meter
+from convoy.host.load.host_load import ANSWER_CPU_S, PASSED_CPU_S, Meter
 from convoy.host.load.shared_replay_cost import SharedReplays
 from convoy.host.models.library import Library
 from convoy.host.models.offering import REACHES_OUT
 from convoy.host.owner.config import HostConfig
+from convoy.host.snapshots.keeping import Keeping
 from convoy.host.snapshots.late_restore import LateRestore
 from convoy.host.snapshots.schedule import Snapshotting
 from convoy.host.workers.init_transcript import Transcript
@@ -49,6 +50,7 @@ from convoy.wire.messages.stepping import (
     Exchange,
     Guess,
     Inputs,
+    Kept,
     LossCause,
     Lost,
     Outlook,
@@ -67,6 +69,7 @@ _OUTLOOK_S = 5.0
 _HELD_UP_PATIENCE = 10  # times as long for a worker that the kernel keeps waiting
 _SILENT_S = 60.0  # a worker that owes an answer and calls no model for so long is stopped or blocked
 _IDLE_S = 10.0
+_WAKING_S = 40e-6  # what a cold runner's answer takes beyond its steps; see journal/cold-runners.md
 _LIMITS: dict[int, LossCause] = {
     errno.EMFILE: "open_files",
     errno.ENFILE: "open_files",
@@ -94,6 +97,8 @@ class HostingAgent(Protocol):
 
     def note_lost_scouts(self, builds: set[str]) -> None: ...
 
+    def note_loaded(self, place: Reserve) -> None: ...
+
     def evict(self, hosted: "HostedCopy") -> None: ...
 
 
@@ -106,8 +111,10 @@ class HostedCopy:
         self._agent = agent
         self._shell = shell = agent.shell
         self.place = place
-        self.master: str | None = master
+        self._master: str | None = master
         self.epoch = place.epoch
+        self.number = crc32(place.copy.encode())  # spreads a host's chores evenly
+        self.unwatched_s = 0.0  # since its last tick
         config = agent.config
         may_use_runner = not start.is_open and (start.beginning is None or start.beginning.may_use_runner)
         is_barred = any(map(leave.runner_obstacle, models))  # their probes may be older than that
@@ -124,6 +131,8 @@ class HostedCopy:
         self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec, self.has_images)
         self._worker = shell.start_worker(self)
         self._gate = Gate(agent.turns, place, lambda message: self._worker.send(message))
+        if start.held_step and not start.moving:
+            self._gate.begin_recovery()
         self._pending = PendingReplies(agent.meter)
         self.stuck_watch = StuckWatch(self._worker)
         self.snapshotting = Snapshotting(
@@ -133,20 +142,24 @@ class HostedCopy:
         if self.has_images:  # no later one could be checked against the log
             checked_step = start.input_sum[0] if start.input_sum else 0
             start.snapshot_step = min(start.snapshot_step, checked_step)
-        self._restoring = self.has_snapshots and start.snapshot_step > 0
+        if not (self.has_images and self.has_snapshots and config.keeps_states):
+            start.source, start.save_steps = None, ()
+        self._keeping = Keeping(place, shell, start.save_steps, start.unasked_steps)
+        self._restoring = self.has_snapshots and (start.snapshot_step > 0 or bool(start.source))
         self._start = start
-        self._waits_for_link = False
+        self._waits_for_link = self._is_loaded = False
         self._late_restore: LateRestore | None = None
         self._calls, self._stuck_s, self._stuck_cpu_s = 0, 0.0, 0.0
         self._answered_s = shell.now_s()
         self._guessed_s = 0.0  # when the latest guess came
+        self._scout_patience_s = 0.0  # of that guess
         self._initialising_s = self._step_cpu_s = self._scout_cpu_s = 0.0
         self._unreported_cpu_s = 0.0  # of long calls, until the worker's next answer accounts for them
         self._call_cpu_s: float | None = (
             None  # the worker's CPU time when it was last seen in its present call
         )
         self._outlook_s = shell.now_s()  # when its master last heard its cost
-        self.burden = Burden(Gauge(start.cores, place.cores), start.beginning is None, place.second)
+        self.is_second = place.second  # it only computes rows again
         self._reference: str | None = None
         self._builds = {unit.sha256 for unit in place.spec.units}
         self._unheard = {
@@ -155,17 +168,29 @@ class HostedCopy:
         self._transcript = None if start.beginning else Transcript(start.care, self._tell)
         self.follow_policy()
         create = Create(start, place.spec, models, self._restoring, place.run)
+        create.keep_files = {step: str(file) for step, file in self._keeping.files.items()}
         self._is_pure = self.has_images and all(model.is_pure for model in models)
         if self._restoring:
-            if self.has_images and not start.needs_origin:
+            if self.has_images and not (start.needs_origin and start.snapshot_step):
                 self.snapshotting.wants_origin = False
             is_bare = self.has_images and not self.snapshotting.wants_origin
             self._held = []
             if not is_bare:
                 self._gate.send(create)
-            self.snapshotting.fetch(start.snapshot_step, partial(self._restore, create if is_bare else None))
+            self.snapshotting.fetch(
+                start.snapshot_step, start.source, partial(self._restore, create if is_bare else None)
+            )
         else:
             self._ask(create)
+
+    @property
+    def master(self) -> str | None:
+        return self._master
+
+    @master.setter
+    def master(self, broker: str | None) -> None:
+        self._master = broker
+        self._worker.let_pass(None)
 
     def follow_policy(self) -> None:
         config, units = self._agent.config, self.place.spec.units
@@ -236,6 +261,7 @@ class HostedCopy:
         if type(message) is Attach:
             self.wait_for_link(False)  # it may have waited for an earlier master's
         if type(message) is Inputs:
+            self.note_passed()
             if message.stored_step >= 0:  # the log then has the initial exchange, so no master will repeat it
                 self._transcript = None
             elif self._transcript:
@@ -248,6 +274,12 @@ class HostedCopy:
         elif type(message) is Guess and message.count:
             self._guessed_s = self._shell.now_s()
             message.share = self._agent.meter.scout_share
+            message.gives_way &= not self._agent.turns.is_shared  # it would do so to other accounts too
+            if message.patience_s:
+                limit_s = max(
+                    self._agent.library.hang_timeout_s(each.model) for each in self.place.spec.units
+                )
+                self._scout_patience_s = message.patience_s = min(message.patience_s, limit_s)
             if off := self._why_no_scout(message):
                 self._tell(Scouted(message.copy, message.turn, 0, b"", 0.0, off, number=message.number))
                 return
@@ -255,9 +287,12 @@ class HostedCopy:
             self._gate.send(message)  # it has no answer
             return
         elif type(message) is Attach:
-            self.burden.second = message.second
+            self.is_second = message.second
+            for kept in self._keeping.told:
+                self._tell(kept)
         if self._held is None:
             self._ask(message)
+            self._worker.let_pass(None if self._transcript else self._master)
         else:
             self._held.append(message)
 
@@ -287,9 +322,35 @@ class HostedCopy:
             return "the CPU that it allows scouts is used up"
         return None
 
+    def note_passed(self) -> bool:
+        """Accounts for any steps that have passed this object by, as `receive` and `answered` would have."""
+        if not (passed := self._worker.passed()):
+            return False
+        steps, last_step, answers, snapshot_step, cpu_s, waited_s = passed
+        self._answered_s = now_s = self._shell.now_s()
+        self._note_steps(last_step + 1 - steps, steps, cpu_s, min(answers * _WAKING_S, cpu_s / 2))
+        self.snapshotting.note_saved(max(snapshot_step, self.snapshotting.cost.saved_step))
+        self._agent.meter.note_answer(waited_s, cpu_s, answers)
+        self._gate.note_use(cpu_s + answers * PASSED_CPU_S, now_s)
+        return True
+
+    def _note_steps(self, first_step: int, count: int, cpu_s: float, waking_s: float = 0.0) -> None:
+        """Rows that are only sent again took no CPU. A replay would not need `waking_s` of it."""
+        self._agent.meter.step_cpu_s += cpu_s
+        self._step_cpu_s += cpu_s
+        if first_step + count > self._start.held_step:
+            self._gate.end_recovery()
+        if cpu_s:
+            self._unreported_cpu_s = 0.0
+            self.snapshotting.cost.note_steps(first_step, count, cpu_s - waking_s)
+
     def answered(self, messages: list[FromWorker]) -> None:
+        self.note_passed()
         meter, cpu_s, now_s = self._agent.meter, 0.0, self._shell.now_s()
         self._answered_s = now_s
+        if not self._is_loaded:
+            self._is_loaded = True
+            self._agent.note_loaded(self.place)
         for message in messages:
             if self._unheard:
                 self._drop_warnings(message)
@@ -299,19 +360,12 @@ class HostedCopy:
                 message.needs = self._needs
             if type(message) is Outputs:
                 self._is_pure = message.is_pure
-                meter.step_cpu_s += message.cpu_s
-                self._step_cpu_s += message.cpu_s
+                self._note_steps(message.first_step, message.count, message.cpu_s)
                 cpu_s += message.cpu_s
-                replay = message.first_step <= self._start.held_step
-                self.burden.gauge.note_block(message.count if message.cpu_s else 0, message.cpu_s, replay)
                 if message.brief:
                     message.rows = fingerprint(message.rows)
-                if message.cpu_s:
-                    self._unreported_cpu_s = 0.0
-                    self.snapshotting.cost.note_steps(message.first_step, message.count, message.cpu_s)
             elif type(message) is Scouted:
                 message.held_s = now_s - self._guessed_s
-                self.burden.has_scouted = True
                 # Nothing shows which of several builds it was.
                 if message.off and message.off.startswith(USES_THE_SYSTEM) and len(self._builds) == 1:
                     self._agent.note_lost_scouts(self._builds)
@@ -321,6 +375,8 @@ class HostedCopy:
             elif type(message) is Saved:
                 self.snapshotting.note_written(message)
                 continue
+            elif type(message) is Kept:
+                self._keeping.note_written(message)
             elif type(message) is Opened:
                 self._lose("open", f"the group starts again without images, as {message.reason}")
                 return
@@ -335,6 +391,8 @@ class HostedCopy:
             elif type(message) is Attached and self._restoring:
                 self._restoring = False
                 self.snapshotting.note_restored()
+                if message.restored_step:
+                    self.record("restored", step=message.restored_step)
             elif type(message) is Broke:
                 step, detail = message.failed.step, message.detail
                 self._reference = self._reference or self._record_failure(step, detail)
@@ -351,7 +409,6 @@ class HostedCopy:
                 self._transcript.note_answer(message)
                 continue
             self._tell(message)
-        self.burden.gauge.note_answer(cpu_s + ANSWER_CPU_S)
         self._pending.note_answers(messages, cpu_s, now_s)
         self._gate.note_answer(messages, cpu_s + ANSWER_CPU_S, self._pending.owed, now_s)
 
@@ -366,7 +423,7 @@ class HostedCopy:
     def _published_outputs(self, unit: UnitSpec) -> set[str]:
         offered = (offer.interface for offer in self._agent.library.offers())
         own = (each for each in offered if (each.name, each.sha256) == (unit.model, unit.sha256))
-        return {variable.name for interface in own for variable in interface.outputs}
+        return {variable.name for interface in own for variable in interface.outputs + interface.locals}
 
     def _record_failure(self, step: int, detail: str) -> str:
         return self.record("failed", step=step, detail=detail, log=self._worker.output())
@@ -399,32 +456,29 @@ class HostedCopy:
         self._tell(lost)
         self._agent.evict(self)
 
-    def tick(self, elapsed_s: float, replays: SharedReplays) -> None:
+    def tick(self, replays: SharedReplays, shifts: int) -> None:
+        """It is one of so many shifts, and tells its master so much less often."""
+        elapsed_s, self.unwatched_s = self.unwatched_s, 0.0
         unit, step, calls = self._worker.progress()
         if self._gives_up(elapsed_s, unit, calls):
             return
         if self._late_restore and self._late_restore.is_due(step, self._initialising_s):
             self._tell(Lost(self.place.copy))
             self._agent.evict(self)
-        elif step > 0:
-            cost = self.snapshotting.cost
-            move_s = cost.recovery_s if self._is_pure else cost.from_step_0_s
-            self.burden.move_s = round(self._initialising_s + move_s, 2)
-            if self._shell.now_s() - self._outlook_s >= _OUTLOOK_S:
-                self.tell_outlook(replays)
+        elif step > 0 and self._shell.now_s() - self._outlook_s >= shifts * _OUTLOOK_S:
+            self._tell_outlook(replays)
 
-    def tell_outlook(self, replays: SharedReplays, move_to: str | None = None) -> None:
-        self._outlook_s, burden, cost = self._shell.now_s(), self.burden, self.snapshotting.cost
+    def _tell_outlook(self, replays: SharedReplays) -> None:
+        self._outlook_s, cost = self._shell.now_s(), self.snapshotting.cost
         recovery_s = round(self._initialising_s + cost.recovery_s, 2)
         crowded_s = round(replays.shared_s(cost.replay_s) - cost.replay_s, 2)
+        move_s = recovery_s if self._is_pure else round(self._initialising_s + cost.from_step_0_s, 2)
         self._tell(
             Outlook(
                 self.place.copy,
                 recovery_s,
-                burden.gauge.cores,
                 crowded_s,
-                move_to,
-                burden.move_s,
+                move_s,
                 needs_origin=cost.origin_saves_s > self._initialising_s,
             )
         )
@@ -432,7 +486,8 @@ class HostedCopy:
     def _gives_up(self, elapsed_s: float, unit: int, calls: int) -> bool:
         """Loses a worker that has been too long in one call of a model, or silent between calls."""
         still, self._calls = calls == self._calls, calls
-        due = still and (unit >= 0 or self._pending.owed)
+        owes = still and (self._pending.owed or self._worker.owes_rows())
+        due = owes or (still and unit >= 0)
         cpu_s = self._worker.runnable_cpu_s() if due else None
         self._follow_call(still and unit >= 0 and not self.snapshotting.writing, cpu_s)
         self.stuck_watch.tick(
@@ -444,9 +499,9 @@ class HostedCopy:
             elif self._worker.is_held_up():
                 elapsed_s /= _HELD_UP_PATIENCE
         self._stuck_s = self._stuck_s + elapsed_s if still and unit >= 0 else 0.0
-        idle = still and unit < 0 and not self._waits_for_link
+        idle = owes and unit < 0 and not self._waits_for_link
         units, library = self.place.spec.units, self._agent.library
-        patience_s = _SILENT_S
+        patience_s = _SILENT_S + PATIENCE_TIMES * self._scout_patience_s * self._gate.awaits_scout
         if self.stuck_watch.why == "stopped":
             patience_s = max(library.hang_timeout_s(each.model) for each in units)
         if self._pending.silent_s(elapsed_s, idle) >= patience_s:
@@ -467,6 +522,8 @@ class HostedCopy:
             self._call_cpu_s = cpu_s
 
     def close(self, gone: Callable[[], None]) -> None:
+        self.note_passed()
         self._gate.close()
         self._worker.stop(gone)
         self.snapshotting.close()
+        self._keeping.close()

@@ -6,7 +6,6 @@ Brokers hold them only in memory, and tell a host that has lost its disk.
 import asyncio
 import logging
 from functools import partial
-from pathlib import Path
 
 from convoy.host.agent import Agent
 from convoy.host.base import checked_file
@@ -21,10 +20,6 @@ _NEWS = {
     _SCOUTS_FILE: "scouts have given wrong rows, so these builds get no more",
     _LOST_FILE: "these builds have lost their scouts in a run",
 }
-
-
-def read(data: Path) -> set[str]:
-    return set(checked_file.read(data / FILE, list[str]) or ())
 
 
 class DistrustedBuilds:

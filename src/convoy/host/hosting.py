@@ -30,6 +30,8 @@ from convoy.wire.messages.stepping import (
     StartPart,
 )
 
+_PAST_ANY_QUOTA = 1 << 64  # instances
+
 
 def must_finish_here(place: Reserve) -> bool:
     """Whether a draining host takes it."""
@@ -59,6 +61,7 @@ class Hosting:
         self._by_run: dict[str, list[HostedCopy]] = {}
         self._reservations: dict[str, tuple[Reserve, str]] = {}  # with the broker that made each
         self._start_parts: dict[str, StartParts] = {}  # of those
+        self._unlimited: set[str] = set()  # of those, the ones that no quota limits, until the policy changes
         self._unseated: dict[str, tuple[Start, float]] = {}  # until when each may wait for a seat to free
         self._handovers: dict[str, Reserve] = {}  # to those: the ended copy whose seats each will take over
         self._rationed: set[str] = set()  # the models that it has ever offered with seats
@@ -74,6 +77,8 @@ class Hosting:
         return self.places.started.instances.total() + sum(len(place.spec.units) for place in awaited)
 
     def _refusal(self, place: Reserve, running: Counter[str], of_customer: Counter[str]) -> str | None:
+        if place.copy in self._unlimited:  # each review asks, and the whole check is dear
+            return None
         if place.copy in self._handovers:
             running = of_customer = Counter()
         return self.library.refusal(place.customer, place.spec, running, of_customer)
@@ -112,14 +117,18 @@ class Hosting:
     def _reserve(self, broker: str, place: Reserve) -> None:
         if place.copy in self._reservations or place.copy in self.copies:
             return
+        crowd = Counter({unit.model: _PAST_ANY_QUOTA for unit in place.spec.units})
+        is_limited = bool(self._refusal(place, crowd, crowd))
         if not self._admits(place.run, place.epoch):
             self.shell.send(broker, Lost(place.copy))
-        elif reason := self._refusal(place, Counter(), Counter()):
+        elif is_limited and (reason := self._refusal(place, Counter(), Counter())):
             self.shell.send(broker, self._decline(place, reason))
         elif self.draining and not must_finish_here(place):
             self.shell.send(broker, Lost(place.copy))
         else:
             self._reservations[place.copy] = place, broker
+            if not is_limited:
+                self._unlimited.add(place.copy)
             if not place.urgent:
                 self._enqueue(place)
 
@@ -134,6 +143,7 @@ class Hosting:
 
     def _end_reservation(self, place: Reserve) -> None:
         del self._reservations[place.copy]
+        self._unlimited.discard(place.copy)
         self._unseated.pop(place.copy, None)
         self._start_parts.pop(place.copy, None)
         if ended := self._handovers.pop(place.copy, None):
@@ -183,7 +193,7 @@ class Hosting:
         spare = [
             each
             for each in self.copies.values()
-            if each.burden.second
+            if each.is_second
             and each.place.is_early
             and (each.place.run, each.place.group) != (place.run, place.group)
         ]
@@ -196,6 +206,7 @@ class Hosting:
 
     def _begin_copy(self, start: Start, excess: str | None = None) -> None:
         place, broker = self._reservations[start.copy]
+        self._unlimited.discard(place.copy)  # nothing starts on an earlier verdict
         if not (place.is_early or excess or self.places.has_memory(place) or self.places.forbids(place)):
             self._free_memory(place)
         # CPU may be overcommitted, by a recovery or a grant that was being taken back. Seats may not.
@@ -214,6 +225,12 @@ class Hosting:
         self.places.starts.note_started(place)
         hosted.record("started")
 
+    def note_loaded(self, place: Reserve) -> None:
+        """The rest of its start is mostly round trips, so another may begin."""
+        self.places.starts.note_loaded(place)
+        self._review_due = True
+        self.on_room()
+
     def _attach(self, broker: str, attach: Attach | Resume) -> None:
         hosted = self.copies.get(attach.copy)
         if hosted is None:
@@ -230,7 +247,9 @@ class Hosting:
         if hosted and isinstance(message, Release) and message.epoch >= hosted.epoch:
             self.evict(hosted, message.hands_over)
             if (message.run_over or message.spent_lines) and hosted.snapshotting.may_have_any:
-                spent = {series_of(hosted.place.run, line) for line in message.spent_lines}
+                # Once both lines are spent, so are the first two, whose hosts may have lost their disks.
+                lines = *message.spent_lines, *(0, 1) * (len(message.spent_lines) == 2)
+                spent = {series_of(hosted.place.run, line) for line in lines}
                 for series in sorted(spent | {hosted.snapshotting.series}):
                     self.shell.forget(series, hosted.place.group)
                 self.deposits.by_copy.pop(message.copy, None)

@@ -15,9 +15,10 @@ from msgspec import structs
 from convoy.errors import Refused
 from convoy.host.agent import Agent
 from convoy.host.base import checked_file
-from convoy.host.owner import closings, status_file
+from convoy.host.owner import closings, heard_closings, status_file
 from convoy.host.owner import config as host_file
 from convoy.host.owner.config import HostConfig
+from convoy.host.owner.heard_closings import Heard
 from convoy.host.owner.statement import OwnStatement
 from convoy.text import listed, printable
 from convoy.vault.access import in_thread
@@ -65,38 +66,49 @@ class PolicyWatcher:
         self._last: Elsewhere | None = None  # from any broker
         self._logged: set[str] = set()
         self._own = OwnStatement()
-        self._stored: Statement | None = None
+        self._remembered = Heard("")
+        self._stored: dict[str, Statement | Heard | None] = {}  # as in `_memories`
         self._order: status_file.Order | None = None
         self._has_work = threading.Event()
         self._disk_work: asyncio.Task[None] | None = None
 
-    def _memory_files(self) -> list[Path]:
+    @property
+    def _memories(self) -> dict[str, Statement | Heard | None]:
+        """What its disk should have, by how the files' names begin."""
+        return {"stated": self._own.memory, "heard": self._remembered}
+
+    def _memory_files(self, kind: str) -> list[Path]:
         """Two, so that an old host.toml passes for no edit, whichever folder is restored with it."""
         config = self._config
-        return [folder / f"stated-{config.name}" for folder in (config.credentials, config.data)]
+        return [folder / f"{kind}-{config.name}" for folder in (config.credentials, config.data)]
 
-    async def load(self) -> None:
+    async def load(self, cluster: str) -> None:
         """Call it before the library's first refresh."""
-        files = self._memory_files()
+        stated, heard = self._memory_files("stated"), self._memory_files("heard")
         self._own = OwnStatement(
-            await in_thread(lambda: [checked_file.read(each, Statement) for each in files])
+            await in_thread(lambda: [checked_file.read(each, Statement) for each in stated])
+        )
+        self._remembered = heard_closings.at_start(
+            cluster, await in_thread(lambda: [checked_file.read(each, Heard) for each in heard])
         )
 
     async def _use_data(self) -> None:
         """Stores its memory and reads orders. This is apart from `follow`, which no hung disk may hold up."""
         read_order = partial(checked_file.read, status_file.order_file(self._config), status_file.Order)
-        if (memory := self._own.memory) != self._stored:
-            with contextlib.suppress(OSError):  # it is tried again, and a lost memory opens nothing
-                await in_thread(partial(_write, self._memory_files(), memory))
-                self._stored = memory
+        for kind, memory in self._memories.items():
+            if memory != self._stored.get(kind):
+                with contextlib.suppress(OSError):  # it is tried again, and a lost memory opens nothing
+                    await in_thread(partial(_write, self._memory_files(kind), memory))
+                    self._stored[kind] = memory
         self._order = await in_thread(read_order)
         if self._order and self._order.ticket == self.ticket:
             self._has_work.set()
 
     @property
     def is_settled(self) -> bool:
-        """Whether its statement is on its disk, and all that it opens is in force."""
-        return self._own.memory == self._stored and not self._own.is_opening
+        """Whether its memory is on its disk, and all that it opens is in force."""
+        is_stored = all(memory == self._stored.get(kind) for kind, memory in self._memories.items())
+        return is_stored and not self._own.is_opening
 
     @property
     def problems(self) -> dict[str, str]:
@@ -105,13 +117,17 @@ class PolicyWatcher:
 
     @property
     def shared(self) -> list[Shared]:
+        """The closings in force here."""
+        return list(dict.fromkeys([*self._said(), *self._remembered.brought]))
+
+    def _said(self) -> tuple[Shared, ...]:
         """What any broker says counts, so one that lags cannot lift a closing.
 
         Only a directory that is known to be old does not, as it may have limits that were lifted since.
         """
         heard, newest = self._sayings().values(), self._newest.position
         saved = [each for said in heard if said.position == newest for each in said.shared]
-        return list(dict.fromkeys([*saved, *(each for said in heard for each in said.unsaved)]))
+        return tuple(dict.fromkeys([*saved, *(each for said in heard for each in said.unsaved)]))
 
     def _sayings(self) -> dict[int, Elsewhere]:
         """What the brokers say, by identity. Nearly all say the same, and `hear` keeps that once."""
@@ -134,7 +150,13 @@ class PolicyWatcher:
         if message.own:
             self._own.hear(message.own, is_saved=message.own.revision == message.saved_revision)
         if message is not last or before.keys() != self._sayings().keys():
+            self._remember()
             self._update()
+
+    def _remember(self) -> None:
+        if self._newest.position >= self._remembered.position:  # or it knows more than these brokers do
+            brought = () if self._newest.saved_revision else self._remembered.brought
+            self._remembered = Heard(self._remembered.cluster, self._newest.position, self._said(), brought)
 
     def reopen(self, builds: Iterable[str]) -> None:
         """Lifts all the closings that it has heard of, for these builds and their models. See `Order`."""
@@ -184,6 +206,7 @@ class PolicyWatcher:
             logger.error("%s: %s", printable(model), _TOO_LONG)
         self.unstated = unstated
         present = Statement(0, terms, absent, tuple(sorted(replaced)), tuple(sorted(files)), losses=0)
+        present = structs.replace(present, brought=self._remembered.brought)
         # An edit opens nothing before a look at the folder, where a file may just have been replaced.
         is_new = self._own.restate(present, config.terms_of, may_open=library.has_looked)
         self._agent.statement = self._own.current
@@ -256,7 +279,7 @@ class PolicyWatcher:
         self.problem = problem
 
 
-def _write(paths: list[Path], memory: Statement | None) -> None:
+def _write(paths: list[Path], memory: Statement | Heard | None) -> None:
     for path in paths:
         checked_file.write(path, memory)
 

@@ -8,20 +8,17 @@ import asyncio
 import gc
 import logging
 import os
-import resource
-import signal
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
 
-import uvloop
-
+from convoy.host._native import Outbox
 from convoy.host.agent import TICK_S, Agent
 from convoy.host.base import checked_file, surroundings
-from convoy.host.base.io_interface import Transferred, WorkerEvents
+from convoy.host.base.io_interface import StateName, Transferred, WorkerEvents
 from convoy.host.base.worker_messages import TRANSIT
 from convoy.host.distrusted_builds import DistrustedBuilds
 from convoy.host.links.allowed_addresses import Reach
@@ -37,7 +34,7 @@ from convoy.host.policy_watcher import PolicyWatcher
 from convoy.host.probe_seats import ProbeSeats
 from convoy.host.snapshots.deposits import Deposit
 from convoy.host.snapshots.open_vault import disinherit_if_rebuilt
-from convoy.host.snapshots.store import Snapshots
+from convoy.host.snapshots.store import Fetched, Snapshots
 from convoy.host.workers.orphans import WORK, end_of_probes
 from convoy.host.workers.supervisor import Process, Supervisor
 from convoy.vault.access import discard, in_thread, remove
@@ -64,6 +61,7 @@ logger = logging.getLogger(__name__)
 
 _CHORES_S = 2.0
 _LOOKS_AT_ONCE = 32
+_USAGES_AT_ONCE = 16  # steps wait meanwhile
 _DISK_PATIENCE_S = 3.0
 _START_PATIENCE_S = 5.0  # for models to be prepared, before it goes online with those that are
 _READY_PATIENCE_S = 240.0  # the same, before a new host counts as ready
@@ -73,18 +71,22 @@ _PROBE_SIZE = 10_000  # about 0.1 ms of work
 class Service:
     """The agent's `Shell`, on a real machine."""
 
-    def __init__(self, config: HostConfig, path: Path | None = None) -> None:
+    def __init__(
+        self, config: HostConfig, path: Path | None = None, credentials: Credentials | None = None
+    ) -> None:
         """`path` is the file that `config` came from, whose policy it follows."""
         self._path = path
         self._config = config
         self._loop = asyncio.get_running_loop()
-        self._credentials = Credentials.load(config.credentials)
+        self._credentials = credentials or Credentials.load(config.credentials)
+        self._caller, self._own_tag = self._credentials, ""  # what it dials with; see `own_service`
         disinherit_if_rebuilt(config)
         self._transit = config.data / TRANSIT
         remove(self._transit)  # what an earlier life left
         self._transit.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._audit = AccessLog(config)
         self._supervisor = Supervisor(config.data / WORK, self._audit.written)
+        self._mailroom = self._supervisor.mailroom
         self._snapshots = Snapshots(config)
         end_of_probes(config.data)
         self._library = Library(config, lambda: self._watcher.offer())
@@ -138,6 +140,12 @@ class Service:
             self._waiting.setdefault(link, {})[message.copy] = None
             link.on_room = partial(self._resume, link)
 
+    def _sift(self, link: Link, outbox: Outbox, messages: Iterator[ToHost]) -> ToHost | None:
+        """Steps pass the agent by, unless it must make copies take turns, or wait for the link."""
+        if self._agent.turns.are_taken or link.is_full:
+            return next(messages, None)
+        return self._mailroom.deliver(outbox, messages)
+
     def _send_offer(self, link: Link) -> None:
         """Of those that find the link full, only the newest goes."""
         if link.is_full:
@@ -170,8 +178,14 @@ class Service:
     def fetch(
         self, run: str, group: int, at_most_step: int, to: Path, origin: Path | None, done: Transferred
     ) -> None:
+        self._fetch(partial(self._snapshots.fetch, run, group, at_most_step, to, origin), to, done)
+
+    def fetch_kept(self, name: StateName, patience_s: float, to: Path, done: Transferred) -> None:
+        self._fetch(partial(self._snapshots.fetch_kept, name, patience_s, to), to, done)
+
+    def _fetch(self, download: Callable[[], Awaitable[Fetched | None]], to: Path, done: Transferred) -> None:
         async def fetch() -> None:
-            found = await self._snapshots.fetch(run, group, at_most_step, to, origin)
+            found = await download()
             del self._fetches[to]
             done(found.size_bytes if found else None)
 
@@ -191,6 +205,9 @@ class Service:
 
         self._tasks.start(store())
 
+    def keep(self, name: StateName, file: Path) -> None:
+        self._snapshots.keep(name, file)
+
     def transfer_s(self, size_bytes: int) -> float:
         return self._snapshots.transfer_s(size_bytes)
 
@@ -206,6 +223,8 @@ class Service:
         link.spare_keepalives()
         self._links[link.peer.name], self._offers[link] = link, OfferSender()
         self._ungreeted.add(link.peer.name)
+        outbox = self._mailroom.connect(link.peer.name, partial(link.send_all, is_bulk=True))
+        link.sift = partial(self._sift, link, outbox)
 
     def received(self, link: Link, message: ToHost) -> None:
         broker, kind = link.peer.name, type(message)
@@ -246,6 +265,7 @@ class Service:
         self._offers.pop(link, None)
         if self._links.get(link.peer.name) is link:
             del self._links[link.peer.name]
+            self._mailroom.disconnect(link.peer.name)
             self._library.pinned.lose(link.peer.name)
             self._agent.disconnected(link.peer.name)
             self._brokers.lose(link.peer.name)
@@ -263,7 +283,9 @@ class Service:
         unvetted, vetted = (Route(config.proxy, config.ca_file, vet) for vet in (None, self._reach.vet))
         for name in addresses.keys() - self._dialers.keys():
             route = unvetted if name in self._config.brokers else vetted
-            self._dialers[name] = Dialer(name, addresses[name], self._credentials, self, ToHost, route)
+            self._dialers[name] = Dialer(
+                name, addresses[name], self._caller, self, ToHost, route, own_tag=self._own_tag
+            )
             self._dialers[name].start()
         for name, dialer in self._dialers.items():  # it may have moved from the address in the host's file
             listed = self._brokers.learnt.addresses.get(name, dialer.address)
@@ -274,7 +296,7 @@ class Service:
         config = self._config
         try:
             self._snapshots.inherit()
-            await self._watcher.load()
+            await self._watcher.load(self._credentials.cluster)
             # Only brokers can give a probe its seat.
             await self._library.refresh(0 if self._agent.seats.in_force else _START_PATIENCE_S)
             await _persist(self._read_drain_order)
@@ -380,7 +402,12 @@ class Service:
     async def _note_usage(self) -> None:
         while True:
             await asyncio.sleep(USAGE_GAP_S)
-            self._audit.note_running(hosted.usage() for hosted in self._agent.copies.values())
+            usage = {}
+            for name, hosted in list(self._agent.copies.items()):
+                usage[name] = self._audit.running(hosted.usage())
+                if len(usage) % _USAGES_AT_ONCE == 0:
+                    await asyncio.sleep(0)
+            self._audit.note_running([entry for name, entry in usage.items() if name in self._agent.copies])
 
     async def _watch_policy(self) -> None:
         if self._path:
@@ -440,31 +467,3 @@ async def _persist(job: Callable[[], Awaitable[None]]) -> None:
             if told != (told := repr(error)):
                 logger.error("%s; it is tried again", error, exc_info=not isinstance(error, OSError))
         await asyncio.sleep(_CHORES_S)
-
-
-def _forbid_core_dumps() -> None:
-    """For this process and all that it starts. A dump holds models and states, and crash reporters upload."""
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    with suppress(FileNotFoundError):  # a kernel without core dumps
-        Path("/proc/self/coredump_filter").write_text("0")  # the limit does not hold for a piped dump
-
-
-def serve(config: HostConfig, path: Path) -> None:
-    """Runs until SIGTERM or SIGINT."""
-    if note := config.ignored_setting():
-        logger.warning("%s", note)
-    if not config.core_dumps:
-        _forbid_core_dumps()
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # two for each worker
-
-    async def main() -> None:
-        task = asyncio.create_task(Service(config, path).run())
-        for number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(number, task.cancel)
-        with suppress(asyncio.CancelledError):
-            await task
-
-    with status_file.locked(config, f"{config.data}: another agent is using this folder; give each its own"):
-        (config.data / "ready").unlink(missing_ok=True)
-        uvloop.run(main())

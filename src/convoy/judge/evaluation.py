@@ -5,19 +5,22 @@ saved in, and however often judging was interrupted.
 """
 
 import itertools
+import math
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 from typing import Any
 
 import numpy as np
 
+from convoy.judge.arithmetic import values_of
 from convoy.judge.notes import Notes
 from convoy.judge.reader import Reader, numbers
-from convoy.judge.tally import Envelope, Summary, Tally, Values, summarise
+from convoy.judge.tally import Envelope, Summary, Tally, Values, limits_of, summarise
+from convoy.scenario.model.expressions import Cells
 from convoy.scenario.model.plan import Plan
-from convoy.scenario.model.rules import Check
+from convoy.scenario.model.rules import Check, Figure
 from convoy.scenario.resolve import checks
-from convoy.scenario.resolve.checks import Cells, Probe, Watch
+from convoy.scenario.resolve.checks import Probe, Watch
 from convoy.scenario.resolve.implied_units import implied_by
 from convoy.scenario.resolve.settings import basis, settings
 from convoy.scenario.semantics.table_sampling import all_rows
@@ -53,10 +56,7 @@ def judge(case: Case, plan: Plan, blocks: Blocks, notes: Notes) -> Judgement:
         with np.errstate(all="ignore"):  # an infinity is a value like any other
             evaluation.tally()
             found.checks = [evaluation.check(n, rules.checks[n], w, case.plots) for n, w in limits.items()]
-        found.figures = [
-            FigureResult(name, notes.tallies[watch].figure(watch, plan.step_s), watch.unit)
-            for name, watch in figures.items()
-        ]
+        found.figures = [evaluation.figure(n, rules.figures[n], w, plan.step_s) for n, w in figures.items()]
     return found
 
 
@@ -73,7 +73,7 @@ class _Evaluation:
             probe for probe in spare if sum(each.rows for each in notes.summaries.get(probe, ())) < end
         ]
         self._probes = list(dict.fromkeys([*watched, *unnoted]))
-        signals = (cells for probe in self._probes for cells in (probe.signal, probe.minus) if cells)
+        signals = (cells for probe in self._probes for cells in probe.reads)
         cells = sorted({each.first + index for each in signals for index in range(each.count)})
         self._lines = {cell: line for line, cell in enumerate(cells)}
         saved = [cell for cell in cells if cell < plan.row_cells]
@@ -112,10 +112,23 @@ class _Evaluation:
         worst, worst_step = tally.worst(watch)
         broken = tally.first_step is not None
         return CheckResult(
-            name, not broken, worst, tally.first_step, worst_step,
-            stated.signal if stated.minus is None else f"{stated.signal} - {stated.minus}",
-            watch.unit, watch.low, watch.high, self._plot(watch.probe) if plot and broken else None,
+            name, not broken, worst, tally.first_step, worst_step, stated.subject, watch.unit,
+            watch.low, watch.high, self._plot(watch.probe) if plot and broken else None, watch.display,
         )  # fmt: skip
+
+    def figure(self, name: str, stated: Figure, watch: Watch, step_s: float) -> FigureResult:
+        tally = self._notes.tallies[watch]
+        value = tally.figure(watch, step_s)
+        if not (limit := watch.limit):
+            return FigureResult(name, value, watch.unit)
+        worst = math.inf if value is None and tally.seen else value  # a crossing that never comes
+        (low, high), step = limits_of(limit), min(watch.last_step, self._end - 1)
+        passed = worst is None or low <= worst <= high
+        check = CheckResult(
+            name, passed, worst, None if passed else step, None if worst is None else step, stated.subject,
+            watch.unit, limit.low, limit.high, None, limit.display, watch.take,
+        )  # fmt: skip
+        return FigureResult(name, value, watch.unit, check)
 
     def _plot(self, probe: Probe) -> Plot:
         """The notes' envelope is spaced for the planned steps, so a run far short of them gets its own."""
@@ -137,10 +150,7 @@ class _Evaluation:
         if self._chunk[0] != base:
             self._chunk = base, self._reader.read(base, min(base + CHUNK_ROWS, self._end), self._cells)
             self._take_notes(base)
-        values = self._numbers(probe.signal)
-        if probe.minus is None:
-            return values
-        return difference(values, self._numbers(probe.minus), probe)
+        return values_of(probe, self._numbers)
 
     def _numbers(self, cells: Cells) -> Values:
         line = self._lines[cells.first]
@@ -158,21 +168,6 @@ class _Evaluation:
         for probe, envelope in self._envelopes.items():
             if base <= envelope.next_step < stop:
                 envelope.take(base, self._values(probe, base))
-
-
-def difference(values: Values, other: Values, probe: Probe) -> Values:
-    conversion = probe.conversion
-    if conversion is None and values.dtype == other.dtype and values.dtype.kind != "f":
-        size = (np.maximum(values, other) - np.minimum(values, other)).view(np.uint64).astype(np.float64)
-        return np.where(values < other, -size, size)  # so that neighbours above 2^53 stay apart
-    other = other if conversion is None else conversion[0] * other + conversion[1]
-    apart = np.subtract(values, other, dtype=np.float64)
-    if probe.narrow:  # a limit curve counts as met where a Float32 comes as near to it as it can
-        near = (values.astype(np.float32) == other.astype(np.float32)) & np.isfinite(
-            values.astype(np.float32)
-        )
-        apart = np.where(near, 0.0, apart)
-    return np.where(np.isnan(apart), np.inf, apart)  # of two infinities
 
 
 def _spare_probes(plan: Plan) -> list[Probe]:

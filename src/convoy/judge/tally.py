@@ -15,7 +15,10 @@ Values = NDArray[Any]
 
 
 class Summary(Struct, array_like=True, gc=False):
-    """All that most rules need to know of a stretch of a signal. A tie goes to the earlier step."""
+    """All that most rules need to know of a stretch of a signal. A tie goes to the earlier step.
+
+    An expression can give a NaN. The first is then both the lowest and the highest value.
+    """
 
     rows: int
     low: Number
@@ -28,8 +31,9 @@ class Summary(Struct, array_like=True, gc=False):
     squares: float
 
     def then(self, later: "Summary") -> "Summary":
-        lower = later if later.low < self.low else self
-        higher = later if later.high > self.high else self
+        is_first_nan = math.isnan(later.low) and not math.isnan(self.low)
+        lower = later if later.low < self.low or is_first_nan else self
+        higher = later if later.high > self.high or is_first_nan else self
         return Summary(
             self.rows + later.rows, lower.low, lower.low_step, higher.high, higher.high_step,
             self.first, later.last, self.total + later.total, self.squares + later.squares,
@@ -70,7 +74,7 @@ class Tally(Struct, array_like=True):
         self.next_step = end
 
     def _look_outside(self, watch: Watch, step: int, summary: Summary, values: Callable[[], Values]) -> None:
-        low, high = _limits(watch)
+        low, high = limits_of(watch)
         if low <= summary.low and summary.high <= high:
             self.outside_rows = 0
             return
@@ -107,6 +111,8 @@ class Tally(Struct, array_like=True):
                 value = math.sqrt(seen.squares / seen.rows)
             case "integral":  # by the trapezoidal rule
                 value = (seen.total - (seen.first + seen.last) / 2) * step_s
+            case _ if math.isnan(seen.low) and seen.low_step == self.first_step:
+                value = math.nan
             case _ if self.first_step is not None:
                 value = self.first_step * step_s
             case _:
@@ -114,14 +120,14 @@ class Tally(Struct, array_like=True):
         return watch.conversion[0] * value + watch.conversion[1] if watch.conversion else value
 
 
-def _limits(watch: Watch) -> tuple[Number, Number]:
+def limits_of(watch: Watch) -> tuple[Number, Number]:
     low, high = watch.bounds
     return -math.inf if low is None else low, math.inf if high is None else high
 
 
 def within(values: Values, watch: Watch) -> NDArray[np.bool_]:
     """For each column, whether all its values are."""
-    low, high = _limits(watch)
+    low, high = limits_of(watch)
     if values.dtype.kind != "f":  # numpy would compare them as doubles
         low, high = math.ceil(max(low, -(2**64))), math.floor(min(high, 2**64))
     return np.asarray(((values >= low) & (values <= high)).all(axis=0))
@@ -140,7 +146,8 @@ class Envelope(Struct, array_like=True):
         step, end = self.next_step, first_step + values.shape[1]
         if not first_step <= step < end:
             return
-        values = values[:, step - first_step :].astype(np.float64, copy=False)
+        values = values[:, step - first_step :]
+        values = np.where(np.isnan(values), np.inf, values)
         cuts = np.maximum(np.arange(-(step % self.stride), end - step, self.stride), 0)
         low = np.minimum.reduceat(values.min(axis=0), cuts).tolist()
         high = np.maximum.reduceat(values.max(axis=0), cuts).tolist()

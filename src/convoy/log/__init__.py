@@ -2,7 +2,8 @@
 
 Each log is close to Raft. `election` chooses its master, `replication` is that master's side, and `follow`
 the other members'. `engine` routes messages, ticks and finished writes to those parts, and `logs` is what the
-rest of a broker calls. Nothing here does I/O or reads a clock.
+rest of a broker calls. Nothing here does I/O or reads a clock. Ended logs leave memory, and are read
+from the store on demand (`shelves`).
 
 Raft assumes that a disk never forgets, and here one may be emptied or restored. A broker that cannot prove
 its disk current begins a new life, and has no vote until its peers have said how far each log had come

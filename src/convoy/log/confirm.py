@@ -49,9 +49,8 @@ class Confirmations:
 
     def on_confirm(self, peer: str, confirm: Confirm) -> None:
         replicas = self._state.replicas
-        logs = [
-            log for log, e in confirm.epochs.items() if log in replicas and replicas[log].head.promised == e
-        ]
+        held = filter(None, map(replicas.get, confirm.epochs))
+        logs = [replica.log for replica in held if replica.head.promised == confirm.epochs[replica.log]]
         self._state.outbox.send_now(peer, Confirmed(confirm.serial, logs))
 
     def on_confirmed(self, peer: str, confirmed: Confirmed) -> None:

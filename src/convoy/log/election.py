@@ -40,6 +40,7 @@ class Elections:
             replica.master = replica.ballot = None
             state.active.pop(replica.log, None)
             self._due_s.pop(replica, None)
+            state.replicas.note_resting(replica)
             return
         state.active[replica.log] = replica
         if replica.master is not None:
@@ -77,6 +78,21 @@ class Elections:
         for replica in urgent + nsmallest(CHORES_A_TICK, chores, key=self._due_s.__getitem__):
             self._campaign(replica)
             self.review(replica)
+
+    def found(self, replica: Replica) -> None:
+        """A new run's preferred master stands at once, and without a trial: there is no master to disturb."""
+        state, members = self._state, replica.members
+        is_new = not replica.head.promised and replica.log != DIRECTORY
+        is_able = not (state.peers.mute or state.is_halted)
+        if (
+            is_new
+            and is_able
+            and members
+            and members.now[0] == state.name
+            and self._may_stand(replica, members)
+        ):
+            self._stand(replica, members, self._next_epoch(replica))
+        self.review(replica)
 
     def is_hopeful(self, replica: Replica) -> bool:
         """Whether an election has only just begun, and lacks nobody as far as this broker can tell."""
@@ -188,6 +204,11 @@ class Elections:
             return False
         return replica.position >= head.known and state.majority(members, state.present(replica))
 
+    def _stand(self, replica: Replica, members: Members, epoch: int) -> None:
+        self.promise(replica, epoch)
+        self._wait(replica, BALLOT_S)
+        self._canvass(replica, members, epoch, trial=False)
+
     def _canvass(self, replica: Replica, members: Members, epoch: int, trial: bool) -> None:
         state = self._state
         replica.ballot = Ballot(epoch, trial, members, {state.name: replica.trust(replica.position)})
@@ -210,9 +231,7 @@ class Elections:
         if not self._won(members, ballot.votes):
             return
         if ballot.trial:
-            self.promise(replica, ballot.epoch)
-            self._wait(replica, BALLOT_S)
-            self._canvass(replica, members, ballot.epoch, trial=False)
+            self._stand(replica, members, ballot.epoch)
         else:
             replica.ballot = None
             replica.involve([state.name])

@@ -1,5 +1,6 @@
 """The log's inputs and outputs: envelopes, the clock and the disk. It routes each to the part it concerns."""
 
+from collections import deque
 from collections.abc import Callable, Iterable
 from random import Random
 from typing import Any
@@ -19,6 +20,7 @@ from convoy.log.repair import Repairs
 from convoy.log.replica import Replica
 from convoy.log.replication import Replication
 from convoy.log.scrub import Scrub
+from convoy.log.shelves import Replicas
 from convoy.log.state import Events, LogState
 
 TICK_S = 0.05
@@ -26,8 +28,10 @@ LONGEST_TICK_S = 0.15  # time in which we did not listen is not held against a p
 HUNG_DISK_S = 10.0
 LONE_HUNG_DISK_S = 3.0  # if it was quick until now, and the others' still are
 _SLOW_DISK_S, _SLOW_MEMORY_S = 1.0, 60.0
+_TIMED_COMMITS = 5
 _STORE_CLAIMS_S = 1.0
 _NEEDS_S = 0.5
+_SHELVE_S = 0.5
 
 
 class Engine:
@@ -53,7 +57,9 @@ class Engine:
         if stored.ledger:
             ledger.past = max(ledger.past, overridden.past_of(stored.ledger))
         peers = Peers(name, random.getrandbits(62) + 1, ledger, send, stored.commits)
-        self._state = state = LogState(name, ledger, reader, Outbox(wake), peers, events, random)
+        outbox = Outbox(wake)
+        replicas = Replicas(dict(stored.shelves), reader, outbox)
+        self._state = state = LogState(name, ledger, reader, outbox, peers, events, random, replicas)
         self._merge = Merge(state, self._adopt)
         self._repairs = Repairs(state)
         self._replication = Replication(state, self._repairs, self._merge)
@@ -63,9 +69,10 @@ class Engine:
         self._scrub = Scrub(state, self._repairs)
         self._halted = False
         self._ticked_at_s: float | None = None
-        self._writing_since_s = self._store_claims_at_s = self._needs_at_s = 0.0
+        self._writing_since_s = self._store_claims_at_s = self._needs_at_s = self._shelve_at_s = 0.0
         self._slow_at_s = float("-inf")  # when a write was last seen to be slow
         self._was_slow = False  # as the present write began
+        self._commits_s = deque([0.0] * _TIMED_COMMITS, _TIMED_COMMITS)
         if not (stored.current and name in ledger.lives):  # it may not be the disk that it last wrote
             ledger.unvouched = True
             ledger.forgetful |= stored.outdated or name not in ledger.lives
@@ -88,8 +95,7 @@ class Engine:
             if head.deleted:
                 state.deleted[log] = head.involved
             else:
-                state.replicas[log] = Replica(log, head, reader, state.outbox, readable=head.saved)
-                self._elections.review(state.replicas[log])
+                self._elections.review(replicas.add(log, head))
 
     def set_peers(self, names: Iterable[str], removed: Iterable[str] = ()) -> None:
         """Names the cluster's brokers. One that is left out but speaks to us is added again."""
@@ -179,6 +185,7 @@ class Engine:
         self._confirmations.poll()
         if not state.peers.mute:
             self._store_claims()
+            self._shelve()
             self._merge.poll()
             for part in (self._elections, self._replication, self._repairs, self._losses, self._scrub):
                 if not (state.is_halted or (part is self._losses and not self._can_tell_losses())):
@@ -206,6 +213,17 @@ class Engine:
         if state.peers.claims.has_news and state.now_s >= self._store_claims_at_s:
             state.peers.claims.has_news, self._store_claims_at_s = False, state.now_s + _STORE_CLAIMS_S
             state.outbox.store_claims(state.ledger)
+
+    def _shelve(self) -> None:
+        state = self._state
+        if state.now_s >= self._shelve_at_s:
+            self._shelve_at_s = state.now_s + _SHELVE_S
+            state.replicas.shelve(state.active.__contains__)
+
+    def commit_times_s(self) -> list[float]:
+        """How long the latest commits took, to within a tick, and how long the present one has taken."""
+        state = self._state
+        return [*self._commits_s, *[state.now_s - self._writing_since_s] * bool(state.outbox.writing)]
 
     def _judge_disk(self) -> None:
         """A disk that is always slow gets the longer limit, as a log may be unable to do without it."""
@@ -264,6 +282,7 @@ class Engine:
     def written(self) -> None:
         state = self._state
         batch = state.outbox.written()
+        self._commits_s.append(state.now_s - self._writing_since_s)
         state.peers.note_commit(is_claimed=not (state.outbox.writes_only_claims or batch.is_provisional))
         for change in batch.changes:
             replica = state.replicas.get(change.log)
@@ -279,13 +298,13 @@ class Engine:
 
     def delete(self, log: str) -> None:
         """Removes a log from this broker for good. Peers that still speak of it are told to do the same."""
-        if log in self._state.replicas or not self._state.is_deleted(log):
+        if self._state.replicas.get(log) or not self._state.is_deleted(log):
             replica = self._state.replica(log)
             self._replication.step_down(replica)
             replica.head = Head(involved=replica.head.involved, deleted=True)
             replica.give_up(1)
             self._elections.review(replica)
-            del self._state.replicas[log]
+            del self._state.replicas.awake[log]
             self._state.deleted[log] = replica.head.involved
 
     def _handle(self, peer: str, message: m.Message) -> None:
@@ -295,6 +314,8 @@ class Engine:
             case m.Answer():
                 if self._merge.on_answer(peer, message):
                     self._review_all()
+            case m.Page():
+                self._merge.on_page(peer, message)
             case m.Inquire():
                 self._merge.on_inquire(peer, message)
             case m.Ready():

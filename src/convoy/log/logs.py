@@ -1,6 +1,7 @@
 """What a broker does with its logs. docs/log.md describes the protocol."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import islice
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from convoy.log.model import (
     Past,
     Position,
     Record,
+    Shelf,
     family,
 )
 from convoy.log.peers import REST_S
@@ -58,7 +60,7 @@ class Logs(Engine):
         if not self._state.is_deleted(log) and (self._state.name in founders or log == DIRECTORY):
             replica = self._state.replica(log)
             replica.found(Members(founders))
-            self._elections.review(replica)
+            self._elections.found(replica)
 
     def append(self, log: str, kind: int, mark: int, data: bytes) -> int:
         """Returns the record's index, or 0 if this broker is no longer the master and nothing was stored."""
@@ -121,8 +123,29 @@ class Logs(Engine):
     def holds(self, log: str) -> bool:
         return self._held(log) is not None
 
-    def names(self) -> list[str]:
-        return [log for log, replica in self._state.replicas.items() if replica.head.successors is None]
+    def awake(self) -> list[str]:
+        """The logs held here that are on no shelf."""
+        return [log for log, each in self._state.replicas.awake.items() if each.head.successors is None]
+
+    def names(self, is_wanted: Callable[[Shelf], bool] = lambda shelf: True) -> list[str]:
+        """The logs held here. Shelved ones may be millions, so only those on wanted shelves are listed."""
+        shelves = (each for each in self._state.replicas.shelves() if each.members and is_wanted(each))
+        return [*self.awake(), *(log for shelf in shelves for log in shelf.logs())]
+
+    def is_shelved(self, log: str) -> bool:
+        """Such a log has ended, or has left this broker. Asking reads nothing from the store."""
+        return self._state.replicas.shelf_of(log) is not None
+
+    def unshelved(self, family: str, numbers: range, counts: Callable[[Shelf], bool]) -> Iterator[int]:
+        """Those of the numbers whose logs are on no shelf that counts."""
+        return self._state.replicas.unshelved(family, numbers, counts)
+
+    def shelved_counts(self) -> Counter[tuple[str, ...]]:
+        """How many of the logs held here are on shelves, by their members."""
+        counts = Counter[tuple[str, ...]]()
+        for shelf in (each for each in self._state.replicas.shelves() if each.members):
+            counts[shelf.members] += shelf.bits.bit_count()
+        return counts
 
     def leads(self, log: str) -> bool:
         replica = self._held(log)
@@ -285,6 +308,7 @@ class Logs(Engine):
 
         Call it on one broker alone, once the log's lost members are shut out for good. `number` must be
         higher than at any earlier rebuilding of the log. Repeating a call does nothing.
+        The broker is told that it is the master only once `change_members` has given the log others.
         """
         state = self._state
         epoch = (state.ledger.past.overrides + number) * ERA_EPOCHS

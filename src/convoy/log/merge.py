@@ -10,9 +10,9 @@ the log had left them.
 
 from collections.abc import Callable
 
-from convoy.log.messages import Answer, Ask, Inquire, Ready, Summary
+from convoy.log.answers import Answers
+from convoy.log.messages import Answer, Ask, Inquire, Page, Ready, Summary
 from convoy.log.model import DIRECTORY, START, Members, Position
-from convoy.log.replica import Replica
 from convoy.log.state import LogState
 
 ASK_AGAIN_S = 1.0
@@ -20,20 +20,6 @@ ASK_SOON_S = 0.1
 LISTEN_S = 3.0  # by then every broker that is up has dialled one that has started
 _CALL_S = 2.0  # twice the longest pause between two tries to dial
 _NONCE_BITS = 32
-
-
-def _summary(replica: Replica) -> Summary:
-    head, floor = replica.head, max(replica.position, replica.head.floor)
-    return Summary(
-        replica.log,
-        head.promised,
-        floor,
-        replica.known,
-        head.involved,
-        replica.members,
-        head.length,
-        position=replica.position,
-    )
 
 
 class Merge:
@@ -46,6 +32,7 @@ class Merge:
         self._state = state
         self._ledger = state.ledger
         self._adopt = adopt
+        self._paging = Answers(state)
         self._answers: dict[str, set[frozenset[str]]] = {}  # only those given knowing every life that we know
         self._forgetful: dict[str, list[frozenset[str]]] = {}  # of those peers, with what each remembers
         self._veterans: set[str] = set()  # brokers that held data in an earlier life, as the answers show
@@ -175,6 +162,7 @@ class Merge:
 
     def poll(self) -> None:
         state, ledger = self._state, self._ledger
+        self._paging.poll()
         if ledger.forgetful and state.name in ledger.veterans and not self._lost:
             # No answer shows a log that has no other member.
             own = (each for each in state.active.values() if each.members == Members((state.name,)))
@@ -221,41 +209,51 @@ class Merge:
             answer = self._answers.get(peer)
             wanted = [names for names in self._wanted if peer in names and names not in (answer or ())]
             if wanted or (answer is None and not covered):
-                state.outbox.send(peer, Ask(wanted, answer is not None))
+                state.outbox.send(peer, Ask(wanted, answer is not None, self._digests(peer)))
                 self._ask_at_s[peer] = state.now_s + ASK_AGAIN_S
+
+    def _digests(self, peer: str) -> frozenset[int]:
+        """None after forgetting, as it must then see of each log whether most members have forgotten."""
+        shelves = () if self._ledger.forgetful else self._state.replicas.shelves()
+        return frozenset(shelf.digest for shelf in shelves if peer in shelf.involved)
 
     def _current_sets(self) -> set[frozenset[str]]:
         """The member sets of the best copies heard of. An earlier one may name brokers that are long gone."""
-        current = set()
-        for log, replica in self._state.replicas.items():
-            newer = self._newer.get(log)
-            current.add(newer[1] if newer and newer[0] > replica.position else replica.members)
+        replicas, current = self._state.replicas, set[Members | None]()
+        for shelf in replicas.shelves():
+            members = Members(shelf.members)
+            if shelf.members and members not in current and not all(map(self._is_behind, shelf.logs())):
+                current.add(members)
+        current.update(each.members for log, each in replicas.awake.items() if not self._is_behind(log))
+        current.update(members for log, (_, members) in self._newer.items() if self._is_behind(log))
         return {frozenset(names) for members in current if members for names in members.sets}
+
+    def _is_behind(self, log: str) -> bool:
+        """Whether this broker has a copy of the log, and a peer has shown a later one."""
+        replica = self._state.replicas.get(log) if log in self._newer else None
+        return replica is not None and self._newer[log][0] > replica.position
 
     def on_ask(self, peer: str, ask: Ask) -> None:
         recovered_for = [names for names in ask.wanted if self.recovered(Members(tuple(sorted(names))))]
         if ask.again and not recovered_for:
             return
-        ledger, replicas = self._ledger, self._state.replicas
-        involving = (each for each in replicas.values() if peer in each.head.involved)
-        summaries = [_summary(each) for each in involving]
-        # Deletions too, or a broker that had forgotten one would help an old disk to revive the log.
-        summaries += [
-            Summary(log, 0, START, START, involved, None, deleted=True)
-            for log, involved in self._state.deleted.items()
-            if peer in involved
-        ]
+        ledger = self._ledger
         remembered = ledger.circles + ledger.quorums if ledger.forgetful else None
         answer = Answer(
-            ledger.lives, recovered_for, summaries, ledger.veterans, remembered,
+            ledger.lives, recovered_for, [], ledger.veterans, remembered,
             self._state.peers.listed, self._state.removed,
         )  # fmt: skip
-        self._state.outbox.send(peer, answer)
+        self._paging.begin(peer, answer, ask.digests)
 
-    def on_answer(self, peer: str, answer: Answer) -> bool:
+    def on_page(self, peer: str, page: Page) -> None:
+        self._ask_at_s[peer] = self._state.now_s + ASK_AGAIN_S
+        self._paging.on_page(peer, page)
+
+    def on_answer(self, peer: str, last_part: Answer) -> bool:
         """Says whether the answer counts. One from before somebody's new life does not."""
         self._ask_at_s[peer] = self._state.now_s + ASK_SOON_S
-        if answer.lives != self._ledger.lives:
+        answer = self._paging.completed(peer, last_part)
+        if answer is None or answer.lives != self._ledger.lives:
             return False
         if self._ledger.forgetful:
             self._count_forgetful(peer, answer)
@@ -269,12 +267,16 @@ class Merge:
                 self._adopt(summary)
             if summary.members and summary.position > self._newer.get(summary.log, (START,))[0]:
                 self._newer[summary.log] = (summary.position, summary.members)
+                if self._state.replicas.shelf_of(summary.log) and not self._is_behind(summary.log):
+                    del self._newer[summary.log]
         self._answers.setdefault(peer, set()).update(answer.recovered_for)
         circle = frozenset(self._answers)
         if not self.covers(circle):
             self._ledger.circles = [old for old in self._ledger.circles if not old <= circle] + [circle]
             self._state.outbox.store_ledger(self._ledger)
-        for members in dict.fromkeys(summary.members for summary in answer.summaries):
+        shelves = (each for each in self._state.replicas.shelves() if each.members and peer in each.involved)
+        left_out = [] if self._ledger.forgetful else [Members(shelf.members) for shelf in shelves]
+        for members in dict.fromkeys([*(summary.members for summary in answer.summaries), *left_out]):
             if members:
                 self.recovered(members)  # or else ask for it now, while the peers that can help are alive
         return True

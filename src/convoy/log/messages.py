@@ -119,6 +119,7 @@ class Ask(_Message, frozen=True):
 
     wanted: list[frozenset[str]]
     again: bool
+    digests: frozenset[int] = frozenset()  # of the sender's shelves, whose logs the answer may leave out
 
 
 class Summary(Struct, frozen=True, array_like=True):
@@ -145,6 +146,16 @@ class Answer(_Message, frozen=True):
     remembered: list[frozenset[str]] | None  # from a forgetful sender: the only sets that it has merged for
     brokers: frozenset[str]  # these two are as in the sender's directory
     removed: frozenset[str]
+    serial: int = 0
+    pages: int = 0  # that came before it, with further summaries
+
+
+class Page(_Message, frozen=True):
+    """Some summaries of the Answer with this serial."""
+
+    serial: int
+    number: int
+    summaries: list[Summary]
 
 
 class Inquire(_Message, frozen=True):
@@ -175,7 +186,7 @@ class Confirmed(_Message, frozen=True):
 
 Message = (
     Canvass | Vote | Append | Ack | Resign | Seek | Retire | Gone | Fetch | Mend
-    | Search | NotFound | Ask | Answer | Inquire | Ready | Confirm | Confirmed
+    | Search | NotFound | Ask | Answer | Page | Inquire | Ready | Confirm | Confirmed
 )  # fmt: skip
 
 

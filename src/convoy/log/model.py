@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from enum import IntEnum
 from typing import Protocol
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 DIRECTORY = "directory"
 """The one log that every broker follows, member or not."""
@@ -88,6 +88,36 @@ class Head(Struct, omit_defaults=True, gc=False):
     deleted: bool = False
 
 
+SHELF_LOGS = 1024
+
+Section = tuple[str, int]
+"""A family, and a multiple of SHELF_LOGS: the logs that have the numbers from there up to the next."""
+
+
+class Shelf(Struct, frozen=True, array_like=True, gc=False):
+    """The resting logs of one section that have the same brokers. No head of theirs is kept in memory."""
+
+    family: str  # these two are its section
+    first: int
+    involved: tuple[str, ...]  # these two are sorted
+    members: tuple[str, ...]  # none, if the logs have left this broker
+    bitmap: bytes  # bit N stands for the log with the number `first` + N
+    digest: int  # of all their heads. It is equal on two brokers that would learn nothing from each other's
+
+    @property
+    def bits(self) -> int:
+        return int.from_bytes(self.bitmap, "little")
+
+    def logs(self) -> Iterator[str]:
+        bits = self.bits
+        return (f"{self.family}-{self.first + n}" for n in range(bits.bit_length()) if bits >> n & 1)
+
+    def toggled(self, other: "Shelf") -> "Shelf":
+        """With the other's logs if it lacks them, and without if it has them."""
+        bitmap = (self.bits ^ other.bits).to_bytes(len(self.bitmap), "little")
+        return structs.replace(self, bitmap=bitmap, digest=self.digest ^ other.digest)
+
+
 class Past(Struct, frozen=True, array_like=True, order=True):
     """The overrides that a cluster had under releases up to 0.6.0. There can be no more."""
 
@@ -124,6 +154,7 @@ class Ledger(Struct):
     claims: Counts = {}  # what it has heard of the others' commits
     # Its lives since a disk was last in question, with the commits of each that ended without a witness.
     own_lives: dict[int, int | None] = {}
+    scrubbed: str = ""  # the log that the scrub had lately reached, where it goes on after a restart
 
 
 class Put(Struct, frozen=True):
@@ -149,20 +180,26 @@ class Batch(Struct, frozen=True):
     # The store may be empty or old, and nothing was acknowledged from it yet. So this commit must not count
     # against a store that it has replaced, which may still come back.
     is_provisional: bool = False
+    shelves: dict[Section, tuple[Shelf, ...]] = {}  # all those of each section that has changed
+    shelved: frozenset[str] = frozenset()  # the logs that were put on them. Those in `heads` are on none
 
 
 class Stored(Struct, frozen=True):
     """What a store holds at start, apart from the records."""
 
-    heads: dict[str, bytes] = {}
+    heads: dict[str, bytes] = {}  # of the logs that are on no shelf
     ledger: bytes | None = None
     current: bool = False  # a witness proves that nothing was acknowledged which this store lacks
     outdated: bool = False  # this is proven not to be the store that the broker last wrote
     commits: int = 0  # no fewer than the batches that were ever written to it
+    shelves: dict[Section, tuple[Shelf, ...]] = {}
 
 
 class Reader(Protocol):
     """Reads the records of batches that have been written."""
+
+    def head(self, log: str) -> bytes:
+        """Of a shelved log. If that is missing or damaged it raises, and the store must be opened again."""
 
     def record(self, log: str, index: int) -> Record | None:
         """The record, or None if it is missing or damaged."""

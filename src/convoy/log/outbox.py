@@ -5,7 +5,7 @@ from collections.abc import Callable
 from msgspec import msgpack
 
 from convoy.log.messages import Message
-from convoy.log.model import Batch, Cut, Head, Ledger, Put
+from convoy.log.model import Batch, Cut, Head, Ledger, Put, Section, Shelf
 from convoy.wire.formats.records import Kind
 
 _FEW_BYTES = 256 << 10  # a commit of less costs about the same, whatever it holds
@@ -21,6 +21,8 @@ class Outbox:
         self._heads: dict[str, Head | None] = {}
         self._ledger: Ledger | None = None
         self._claims: Ledger | None = None  # the ledger, if only its claims have changed
+        self._shelves: dict[Section, tuple[Shelf, ...]] = {}
+        self._shelved: set[str] = set()
         self._writes_ledger = False
         self.writes_only_claims = False
         self._spare_bytes = _FEW_BYTES  # of rows that may still wait; anything else makes it 0
@@ -31,6 +33,7 @@ class Outbox:
     def store(self, log: str, head: Head | None, change: Put | Cut | None = None) -> None:
         """With no head, the store forgets the log."""
         self._heads[log] = head
+        self._shelved.discard(log)
         if change is not None:
             self._changes.append(change)
         if isinstance(change, Put) and change.record.kind == Kind.ROWS:
@@ -47,6 +50,18 @@ class Outbox:
         """Nothing waits for these to be on disk."""
         self._claims = ledger
         self.wake()
+
+    def store_shelves(self, section: Section, shelves: tuple[Shelf, ...]) -> None:
+        """As for claims, nothing waits for these."""
+        self._shelves[section] = shelves
+        self.wake()
+
+    def shelve(self, log: str) -> None:
+        self._shelved.add(log)
+
+    def has_head(self, log: str) -> bool:
+        """Whether the store's head of the log is about to be replaced."""
+        return log in self._heads or (self.writing is not None and log in self.writing.heads)
 
     @property
     def ledger_is_on_disk(self) -> bool:
@@ -70,12 +85,15 @@ class Outbox:
         self._after_next, self._after_writing, self._ready = [], [], []
 
     def take_batch(self, for_claims_alone: bool, is_provisional: bool = False) -> Batch | None:
-        if self.writing is not None or not (self._has_changes() or (self._claims and for_claims_alone)):
+        is_due = self._has_changes() or (for_claims_alone and (self._claims or self._shelves))
+        if self.writing is not None or not is_due:
             return None
         self._writes_ledger, self.writes_only_claims = self._ledger is not None, not self._has_changes()
         heads = {log: msgpack.encode(head) if head else b"" for log, head in self._heads.items()}
         ledger, self._claims = self._ledger or self._claims, None
-        self.writing = Batch(self._changes, heads, msgpack.encode(ledger) if ledger else None, is_provisional)
+        encoded, shelved = msgpack.encode(ledger) if ledger else None, frozenset(self._shelved)
+        self.writing = Batch(self._changes, heads, encoded, is_provisional, self._shelves, shelved)
+        self._shelves, self._shelved = {}, set()
         self._changes, self._heads, self._ledger, self._spare_bytes = [], {}, None, _FEW_BYTES
         self._after_writing, self._after_next = self._after_next, []
         return self.writing

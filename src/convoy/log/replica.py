@@ -1,13 +1,13 @@
 """One broker's copy of one log, and what it currently does for that log."""
 
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from operator import itemgetter
 
 from msgspec import msgpack
 
-from convoy.log.messages import Retire, Trust
+from convoy.log.messages import Retire, Summary, Trust
 from convoy.log.model import DIRECTORY, START, Cut, Head, Members, OwnKind, Position, Put, Reader, Record
 from convoy.log.outbox import Outbox
 from convoy.wire.formats.records import Kind
@@ -48,7 +48,7 @@ class Ballot:
     votes: dict[str, Trust]
 
 
-@dataclass(slots=True, eq=False)
+@dataclass(slots=True, eq=False, weakref_slot=True)
 class Replica:
     """The stored records of a log. Changes take effect here at once, and reach the disk by the outbox."""
 
@@ -67,6 +67,7 @@ class Replica:
     sought: bool = False  # it has saved records that the members lack, so it may stand for them
     wished_members: tuple[str, ...] | None = None
     wished_until_s: float = 0.0
+    unshelve: "Callable[[Replica], None] | None" = None  # set while its log is on a shelf
 
     @property
     def position(self) -> Position:
@@ -110,6 +111,13 @@ class Replica:
             return Trust.LOSSY
         return Trust.UNSURE if candidate < self.head.floor else Trust.SURE
 
+    def summary(self) -> Summary:
+        head, floor = self.head, max(self.position, self.head.floor)
+        return Summary(
+            self.log, head.promised, floor, self.known, head.involved, self.members, head.length,
+            position=self.position,
+        )  # fmt: skip
+
     def retirement(self) -> Retire | None:
         """What to tell a broker that is not a member. Nobody retires from the directory."""
         if self.head.successors:
@@ -134,8 +142,11 @@ class Replica:
         record = self.unwritten.get(index) or self.reader.record(self.log, index)
         return record if record and self.has((record.epoch, index)) else None
 
-    def store(self) -> None:
-        self.outbox.store(self.log, self.head)
+    def store(self, change: Put | Cut | None = None) -> None:
+        if unshelve := self.unshelve:
+            self.unshelve = None
+            unshelve(self)
+        self.outbox.store(self.log, self.head, change)
 
     def involve(self, names: Iterable[str]) -> None:
         if new := tuple(name for name in names if name not in self.head.involved):
@@ -168,7 +179,7 @@ class Replica:
 
     def put(self, record: Record) -> None:
         self.unwritten[record.index] = record
-        self.outbox.store(self.log, self.head, Put(self.log, record))
+        self.store(Put(self.log, record))
 
     def wrote(self, record: Record) -> None:
         if self.unwritten.get(record.index) is record:
@@ -188,7 +199,7 @@ class Replica:
         head.members = tuple(entry for entry in head.members if entry[0] < first_index)
         head.end, head.rest = (index if index < first_index else 0 for index in (head.end, head.rest))
         self.unwritten = {index: record for index, record in self.unwritten.items() if index < first_index}
-        self.outbox.store(self.log, head, Cut(self.log, first_index))
+        self.store(Cut(self.log, first_index))
 
 
 def require(holds: bool, replica: Replica, breach: str) -> None:

@@ -109,8 +109,8 @@ class Replication:
         )
         # A record of an earlier epoch could still be overruled, however many hold it, until one of ours is.
         state.mark_saved(replica, index if index >= lead.opening else 0)
-        if not lead.open and replica.readable >= lead.opening:
-            lead.open = True
+        lead.open |= replica.readable >= lead.opening
+        if lead.open and not (lead.announced or state.rests_on_its_keeper(replica)):
             state.notify(partial(self._announce, replica, lead))
         if lead.open and replica.head.members[-1][0] <= replica.head.saved:
             self._next_step(replica, lead, members, held)
@@ -149,7 +149,7 @@ class Replication:
                 yield replica
 
     def _announce(self, replica: Replica, lead: Lead) -> None:
-        if replica.lead is lead:
+        if replica.lead is lead and not lead.announced:
             lead.announced = True
             self._state.events.became_master(replica.log, lead.epoch)
 

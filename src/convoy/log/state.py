@@ -12,6 +12,7 @@ from convoy.log.model import DIRECTORY, Head, Ledger, Members, Position, Reader,
 from convoy.log.outbox import Outbox
 from convoy.log.peers import Peers
 from convoy.log.replica import Replica, require
+from convoy.log.shelves import Replicas
 
 MOST_LOSSES = 8  # that are kept, to show to an operator
 
@@ -45,8 +46,8 @@ class LogState:
     peers: Peers
     events: Events
     random: Random
+    replicas: Replicas
     now_s: float = 0.0  # stands still while the process is paused or too busy to listen
-    replicas: dict[str, Replica] = field(default_factory=dict)
     active: dict[str, Replica] = field(default_factory=dict)  # those that do not rest
     deleted: dict[str, tuple[str, ...]] = field(default_factory=dict)  # with whom each one involved
     reported: frozenset[str] = frozenset()  # brokers that peers' directories list, as this one's may be old
@@ -54,9 +55,7 @@ class LogState:
     notices: deque[Callable[[], None]] = field(default_factory=deque)
 
     def replica(self, log: str) -> Replica:
-        if log not in self.replicas:
-            self.replicas[log] = Replica(log, Head(), self.reader, self.outbox)
-        return self.replicas[log]
+        return self.replicas.get(log) or self.replicas.add(log, Head())
 
     def is_deleted(self, log: str) -> bool:
         return log in self.deleted or family(log) in self.deleted
@@ -83,6 +82,16 @@ class LogState:
 
     def was_rebuilt(self, replica: Replica) -> bool:
         return era(replica.head.promised) > self.ledger.past.overrides
+
+    def rests_on_its_keeper(self, replica: Replica) -> bool:
+        """Whether a rebuilt log has only one member, or may again if the change under way is undone.
+
+        A record would then count as saved on one disk. So none is taken, unless the directory has one too.
+        """
+        members, directory = replica.members, self.replicas.get(DIRECTORY)
+        if not (members and directory and directory.members and self.was_rebuilt(replica)):
+            return False
+        return min(map(len, members.sets)) == 1 < len(directory.members.now)
 
     def shares_directorys_fate(self, members: Iterable[str]) -> bool:
         """Whether a loss among these brokers is a loss among the directory's members."""

@@ -1,5 +1,7 @@
 """Dataflow stepping: each group is fed the rows that it may step through, as soon as they are exact."""
 
+from collections.abc import Callable
+
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.feeder import Feeder
 from convoy.master.exact.marks import Marks, Stage
@@ -15,10 +17,10 @@ class Dataflow:
 
     def __init__(self, exact: ExactRun, slots: list[Slot], feeder: Feeder) -> None:
         self.loops: dict[Stage, Scouting] = {}
+        self.is_rationed: Callable[[Marks], bool] = lambda marks: False  # a coupled run's rounds feed it
         self._exact = exact
         self._slots = slots
         self._feeder = feeder
-        self._adopted_step = exact.stored_step
         self._ticks = 0
 
     def scouting(self, stage: Stage) -> Scouting | None:
@@ -70,7 +72,7 @@ class Dataflow:
 
     def _feed(self, marks: Marks) -> None:
         copy, limit = self._slots[marks.index].working, marks.limit()
-        if copy is not None and copy.stream.sent < limit:
+        if copy is not None and copy.stream.sent < limit and not self.is_rationed(marks):
             self._feeder.feed(copy, min(limit, self._feeder.ceiling))
         self._check(marks)
 
@@ -90,7 +92,7 @@ class Dataflow:
     def _block_end(self, copy: Copy) -> int:
         """The step worth waiting for. After a change of master, the run's first save must wait for none."""
         sent = copy.stream.sent
-        return sent + (_BATCH_STEPS if sent > self._adopted_step else 1)
+        return sent + (_BATCH_STEPS if sent > self._exact.adopted_step else 1)
 
     def _can_wait(self, marks: Marks) -> bool:
         """Whether only a few rows wait for a group in no loop, on a host that has better things to do."""

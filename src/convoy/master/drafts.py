@@ -9,7 +9,7 @@ from convoy.master.runlog import RunLog, saved_places
 from convoy.wire.formats import blocks
 from convoy.wire.formats.records import Kind
 
-_ATTEMPT_MARKS = 1 << 32  # more than a run may have steps
+ATTEMPT_MARKS = 1 << 32  # more than a run may have steps
 
 
 class StoredRows:
@@ -18,7 +18,7 @@ class StoredRows:
     def __init__(self, log: RunLog) -> None:
         """Raises Unreadable."""
         self._log = log
-        self._base = saved_places(log).attempt * _ATTEMPT_MARKS
+        self._base = saved_places(log).attempt * ATTEMPT_MARKS
         rows, drafts = log.last(Kind.ROWS), log.last(Kind.DRAFT_ROWS)
         self.saved_step = rows[0] if rows else -1  # its owner keeps this up to date
         self.found_step = max(self.saved_step, drafts[0] - self._base if drafts else -1)  # stored at first

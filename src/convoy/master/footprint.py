@@ -41,6 +41,8 @@ def footprint_bytes(plan: Plan, job_bytes: int, shared: Collection[str]) -> int:
     held_cells += min(history_steps(plan.groups), plan.steps) * _sheet_cells(plan)
     held_cells += sum(min(history_steps([group]), plan.steps) * _replay_cells(group) for group in plan.groups)
     held_cells += most_rounds(plan) * sum(group.spec.input_cells for group in plan.groups)
+    if plan.coupled:  # a span's passes and guesses, and its rows until they are saved
+        held_cells += 2 * min(plan.coupled.within.span_steps, plan.steps) * step_cells(plan)
     pins = Counter(
         group.stage
         for group in plan.groups

@@ -12,6 +12,7 @@ from convoy.master.exact.run import ExactRun
 from convoy.master.placement.host import SHORT_LAG_S, Host
 from convoy.master.scouts.scouting import Scouting
 from convoy.master.surroundings import Clock
+from convoy.master.within.rounds import Rounds
 
 _LOOK_S, _LOOK_SHARE = 0.25, 0.02  # between looks: at least so long, and that share of the span
 _LATE_S = 2.0  # a look that is later than this follows a break
@@ -65,7 +66,9 @@ class Forecast:
         loops: dict[Stage, Scouting],
         clock: Clock,
         started_at: float,
+        rounds: Rounds | None,
     ) -> None:
+        self._rounds = rounds
         self._exact = exact
         self._slots = slots
         self._loops = loops
@@ -88,7 +91,8 @@ class Forecast:
         if now_s < self._due_s:
             return
         elapsed_s, self._looked_s = min(now_s, self._due_s + _LATE_S) - self._looked_s, now_s
-        self._trend.extend(elapsed_s, max(exact.ready_step, 0))  # the saved step moves in jumps
+        step = self._rounds.accepted_step if self._rounds else exact.ready_step  # the saved step jumps
+        self._trend.extend(elapsed_s, max(step, 0))
         self._due_s = now_s + max(_LOOK_S, _LOOK_SHARE * self._trend.span_s)
         lag_s = _shared_lag_s(self._slots) + self._clock.lag_s
         self._lag_s += (lag_s - self._lag_s) * min(elapsed_s / _LAG_MEMORY_S, 1.0)

@@ -9,17 +9,17 @@ from collections.abc import Iterator
 from itertools import count
 from typing import NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
 from convoy.master import report
 from convoy.master.drafts import StoredRows
 from convoy.master.exact.sheet import Sheet
 from convoy.master.exact.stop_history import StopHistory
 from convoy.master.runlog import RunLog
-from convoy.master.saved_status import fill_from_log
+from convoy.master.saved_status import end_record, fill_from_log
 from convoy.master.surroundings import Surroundings
 from convoy.wire.formats.records import Job, Kind
-from convoy.wire.messages.status import RunStatus
+from convoy.wire.messages.status import RunStatus, State
 
 _MOST_FAULTS = 10
 _MOST_FAULTS_IN_PLACE = 3  # with no rows written between them
@@ -46,7 +46,7 @@ class Leadership:
         self.is_pausing = False  # it has no `Run`, and waits only until all is saved
         self.has_end = False  # which may not be saved yet
         self.is_loading = False
-        self.is_taking_back = False  # it has no `Run` until the record of that is saved
+        self.taken_back: RunStatus | None = None  # the last of a `Run` that voided its rows, until the next
         self._loaded: tuple[StoredRows, Sheet, StopHistory] | None = None
         self._log = log
         self._around = around
@@ -81,7 +81,7 @@ class Leadership:
     def take_loaded(self) -> tuple[StoredRows, Sheet, StopHistory]:
         """Once `prefill` is done."""
         assert self._loaded
-        loaded, self._loaded, self.is_taking_back = self._loaded, None, False
+        loaded, self._loaded, self.taken_back = self._loaded, None, None
         return loaded
 
     def note_saved(self, index: int) -> None:
@@ -106,6 +106,8 @@ class Leadership:
 
     def status(self) -> RunStatus:
         """While it has no `Run`."""
+        if self.taken_back:
+            return replace(self.taken_back, notes=[*self.taken_back.notes])
         status = report.outline(self.job, self._around.broker)
         status.waiting_for = [self._around.broker]
         if self._faults:
@@ -118,15 +120,11 @@ class Leadership:
         """Cancels or fails it, by its saved log alone. Raises Unreadable."""
         self.is_loading, self._loaded = False, None
         broker, rows = self._around.broker, self.last(Kind.ROWS)
-        status = report.outline(self.job, broker)
-        status.state, status.ended_at = "cancelled", self._around.clock.unix_s
-        fill_from_log(status, self._log, rows[0] if rows else -1, status.ended_at)
-        if status.computed_step != status.saved_step:
-            status.notes.append(report.COMPUTED_ONCE)
-        if not self.cancelled:
-            status.state = "failed"
-            status.error = (
-                f"its master met an internal error {self._faults} times (the last: {self._last_fault}); "
-                f"the log of {broker} has the details"
-            )
-        self.append(Kind.END, 0, msgspec.msgpack.encode(status))
+        status, unix_s = report.outline(self.job, broker), self._around.clock.unix_s
+        fill_from_log(status, self._log, rows[0] if rows else -1, unix_s)
+        error = (
+            f"its master met an internal error {self._faults} times (the last: {self._last_fault}); "
+            f"the log of {broker} has the details"
+        )
+        state: State = "cancelled" if self.cancelled else "failed"
+        self.append(Kind.END, 0, end_record(status, state, None if self.cancelled else error, unix_s))

@@ -19,16 +19,16 @@ from convoy.master.runlog import RunLog, Unreadable
 from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
+from convoy.master.switchboard import Switchboard
 from convoy.shares import Owner
 from convoy.wire.formats.records import Job
-from convoy.wire.messages.hosting import Level, Load, Message, Offer
+from convoy.wire.messages.hosting import Load, Message, Offer
 from convoy.wire.messages.seating import Ledger
 from convoy.wire.messages.status import RunStatus
 from convoy.wire.messages.stepping import Detach, ForCopy, Forget, FromHost, Release, Strays
 
 _SHIFTS = 4  # each run is tended at every fourth tick, so five times a second
 _SHIFT_RUNS = 128  # at most, or tending would hold up the event loop and crowd out steps
-_MANY_RUNS, _REVIEW_GAP_S = 32, 0.5  # in lockstep, a review at each shift would cost more than the steps
 _PUNCTUAL_S, _LATE_S = 0.054, 0.1  # gaps between ticks: the longest that is no lag, and that is no pause
 _LONGEST_WAIT_S = 1.0
 _PULSE_S = 1.0
@@ -57,6 +57,9 @@ class Masters:
         self.on_pulse: Callable[[], None] = lambda: None
         self.on_lead: Callable[[Job], None] = lambda job: None
         self.on_bug: Callable[[Exception], None] = _raise
+        # It must `tend` the run soon. Reviewing a whole shift at once would hold up all lent loops.
+        self.put_off: Callable[[Run], None] = lambda run: self.tend(run, self._clock.now_s)
+        self._put_off: set[Run] = set()
         self.shares: dict[str, float] = {}  # by company. Its broker keeps this very object up to date
         self._runs: dict[str, Run] = {}
         self._leaderships: dict[
@@ -64,7 +67,8 @@ class Masters:
         ] = {}  # of those, and of runs that wait to be built from their logs
         self.hosts.shares = self.shares
         self.seats = SeatOwners(self.hosts, self._leaderships, self.shares)
-        self._around = Surroundings(name, send, self.hosts, self.seats, self.shares)
+        self.switchboard = Switchboard(send)
+        self._around = Surroundings(name, send, self.hosts, self.seats, self.shares, self.switchboard)
         self._clock = self._around.clock
         self._copies: dict[str, Copy] = {}
         self._standings = Standings()
@@ -85,8 +89,7 @@ class Masters:
         late_s = max(min(now_s - self._tick_s, _LATE_S) - _PUNCTUAL_S, 0.0)
         self._clock.lag_s += (late_s + wait_s - self._clock.lag_s) / 60
         running = self._admit(min(now_s - self._tick_s, _LONGEST_WAIT_S) + wait_s)
-        self._clock.save_gap_s = saver.gap_s(running)
-        self._clock.review_gap_s = _REVIEW_GAP_S if running >= _MANY_RUNS else 0.0
+        self._clock.running, self._clock.save_gap_s = running, saver.gap_s(running)
         self._tick_s = now_s
         self._ticks += 1
         if now_s - self._pulse_s >= _PULSE_S:
@@ -108,6 +111,17 @@ class Masters:
             self._around.send(host.name, tally)
         shifts = max(_SHIFTS, math.ceil(len(self._runs) / _SHIFT_RUNS))
         for run in list(self._runs.values())[self._ticks % shifts :: shifts]:
+            if not run.is_lent:
+                self._guard(run.job.id, run.tick)
+            elif run not in self._put_off:
+                self._put_off.add(run)
+                self.put_off(run)
+
+    def tend(self, run: Run, now_s: float) -> None:
+        """Ticks a run that was `put_off`."""
+        self._put_off.remove(run)
+        if self._runs.get(run.job.id) is run:
+            self._clock.now_s = now_s
             self._guard(run.job.id, run.tick)
 
     def _pulse_all(self, now_s: float) -> None:
@@ -120,15 +134,16 @@ class Masters:
         self.hosts.woken.clear()
         for turn, (supplier, hosts) in enumerate(self.hosts.by_supplier.items(), self._pulses):
             if self.hosts.is_watched(supplier):
-                self._pulse(supplier, now_s, moves.review(hosts, now_s))
+                moves.review(hosts, now_s)
+                self._pulse(supplier, now_s)
             elif not turn % REST_S or any(host.connected and not host.rests for host in hosts):
                 self._pulse(supplier, now_s)
 
-    def _pulse(self, supplier: str, now_s: float, levels: dict[Host, Level] | None = None) -> None:
+    def _pulse(self, supplier: str, now_s: float) -> None:
         pulse = self.hosts.pulses(supplier, now_s)
         for host in self.hosts.by_supplier[supplier]:
             if host.connected:
-                self._around.send(host.name, pulse(host, (levels or {}).get(host)))
+                self._around.send(host.name, pulse(host))
 
     def _admit(self, wait_s: float) -> int:
         """Gives how many runs step."""
@@ -154,9 +169,10 @@ class Masters:
             host = run.speaker or host
         for copy in [copy for copy in self._copies.values() if copy.run == run_id]:
             del self._copies[copy.name]
+            self.switchboard.routes.pop(copy.name, None)
             self._around.send(copy.host.name, Detach(copy.name))
         if isinstance(error, TakenBack):
-            self._leaderships[run_id].is_taking_back = True
+            self._leaderships[run_id].taken_back = error.status
         elif not isinstance(error, Unreadable):
             if leadership := self._leaderships.get(run_id):
                 leadership.note_fault(error, host)
@@ -167,10 +183,10 @@ class Masters:
         known = self.hosts.get(host, supplier)
         if known.supplier != supplier:
             raise ValueError(f"{host} is a host of {known.supplier}, not of {supplier}")
-        known.software = software
+        known.software, known.least_trip_s = software, math.inf
         known.session, known.linked, known.backlogged = known.session + 1, True, False
         self.hosts.watch(supplier)
-        self._around.send(host, self.hosts.pulses(supplier, now_s)(known, None))
+        self._around.send(host, self.hosts.pulses(supplier, now_s)(known))
 
     def host_arriving(self, host: str) -> None:
         """Some bytes have come. On a full link, a whole message may take longer than a host may be silent."""
@@ -191,11 +207,23 @@ class Masters:
                 self._around.seating.forget(host)
                 self.hosts.forget(host)
 
+    def route(self, host: str, now_s: Callable[[], float], messages: Iterator[FromHost]) -> FromHost | None:
+        """Takes the rows of lent loops, up to the first message that is for `receive`, and gives that."""
+        other = self.switchboard.route(host, messages)
+        while self.switchboard.due:
+            self._clock.now_s = now_s()
+            if run := self._runs.get(self.switchboard.due.pop()):
+                self._guard(run.job.id, run.renew_circuits)
+        return other
+
     def receive(self, host: str, message: FromHost, now_s: float) -> None:
         self._clock.now_s = now_s
         if isinstance(message, ForCopy):
             self.hosts[host].quiet_s = 0.0  # a busy host's steps may get out sooner than its heartbeats
             copy = self._copies.get(message.copy)
+            is_lent = message.copy in self.switchboard.routes
+            if is_lent and self.route(host, lambda: now_s, iter([message])) is None:
+                return
             if copy and copy.host.name == host:
                 try:
                     self._runs[copy.run].receive(copy, message)
@@ -248,6 +276,8 @@ class Masters:
         elif leadership.prefill():
             self._runs[leadership.job.id] = run = Run(leadership, self._around, self._copies, self._standings)
             run.tick()
+            if run.opening and self.starts_runs and self._admission.lets_in(run.opening):
+                run.opening.reserve()
 
     def depose(self, run_id: str, now_s: float) -> None:
         self._clock.now_s = now_s
@@ -291,7 +321,7 @@ class Masters:
             leadership.note_saved(index)
             if leadership.has_end and leadership.is_saved:
                 self.depose(run_id, now_s)
-            elif leadership.is_taking_back and not leadership.is_loading:
+            elif leadership.taken_back and not leadership.is_loading:
                 self._guard(run_id, partial(self._build, leadership))
 
     def cancel(self, run_id: str, now_s: float) -> None:
@@ -339,10 +369,10 @@ class Masters:
             return run.opening.awaited() if run.opening and run.opening.is_queued else None
         return None
 
-    def is_initialising(self, run_id: str) -> bool:
-        """Another master would have to begin its search for treatments afresh."""
+    def would_lose_work(self, run_id: str) -> bool:
+        """Another master would begin its search for treatments afresh, or a span that is well under way."""
         run = self._runs.get(run_id)
-        return bool(run and run.opening and not run.opening.is_queued)
+        return bool(run and ((run.opening and not run.opening.is_queued) or run.is_deep_in_span))
 
     def status(self, run_id: str, brief: bool = False) -> RunStatus | None:
         if run := self._runs.get(run_id):
@@ -351,7 +381,7 @@ class Masters:
             except Exception as error:
                 self._drop(run_id, error)
         leadership = self._leaderships.get(run_id)
-        if not leadership or leadership.is_loading or leadership.is_pausing:
+        if not leadership or leadership.is_pausing or (leadership.is_loading and not leadership.taken_back):
             return None
         return leadership.status()
 

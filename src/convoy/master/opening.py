@@ -78,9 +78,10 @@ class Opening:
 
     def lacking(self) -> list[Slot]:
         """The groups that no host would take or can start."""
-        homeless = self._reserving.homeless()
+        placeless = self._slots
         if not self.is_queued:
-            homeless = [slot for slot in homeless if not (slot.working and slot.working.host.reachable)]
+            placeless = [slot for slot in placeless if not (slot.working and slot.working.host.reachable)]
+        homeless = list(filter(self._reserving.is_homeless, placeless))
         refused = self._reserving.refused
         return homeless or [s for s in self._slots if s.history.trouble or losses.reason(s) or s in refused]
 

@@ -2,8 +2,10 @@
 
 from collections.abc import Iterator
 
-from convoy.master.copies import differences, failure, losses
+from convoy.master import inheritance
+from convoy.master.copies import differences, failure, losses, voters
 from convoy.master.copies.copy import Slot
+from convoy.master.copies.roster import Roster
 from convoy.master.copies.seconds import Seconds, reached_step
 from convoy.master.copies.supervisor import CopySupervisor, expected_recovery_s
 from convoy.master.dataflow import Dataflow
@@ -14,11 +16,14 @@ from convoy.master.placement import packing
 from convoy.master.runlog import PlacesRecord
 from convoy.master.saver import Saver
 from convoy.master.surroundings import Surroundings
+from convoy.master.within.rounds import Rounds
+from convoy.scenario.model.within import LOCKSTEP_STEPS
 from convoy.text import listed, quoted
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.status import UNSETTLED, RunStatus, State, UnitStatus
 
 COMPUTED_ONCE = "Its later steps were computed only once, so they are not in its results."
+ON_ONE_HOST = "one host computed some rows both times, and its supplier's others could not check them."
 _STANDSTILL_S = 8.0  # a run that has saved nothing for so long says what it waits for
 
 
@@ -32,6 +37,8 @@ def outline(job: Job, master: str) -> RunStatus:
 def _heading(job: Job, master: str) -> RunStatus:
     result = RunStatus(job.id, job.plan.name, "stalled", None, job.plan.steps, master, {})
     result.batch, result.priority, result.submitted_at = job.batch, job.priority, job.submitted_at
+    result.coupling = job.plan.coupled.within if job.plan.coupled else None
+    result.start_from = job.branch
     return result
 
 
@@ -61,12 +68,13 @@ class Report:
     """Reads one run's parts, and changes none."""
 
     def __init__(
-        self, job: Job, exact: ExactRun, slots: list[Slot], dataflow: Dataflow, saver: Saver,
-        record: PlacesRecord, around: Surroundings,
+        self, job: Job, exact: ExactRun, roster: Roster, dataflow: Dataflow, saver: Saver,
+        record: PlacesRecord, around: Surroundings, rounds: Rounds | None,
     ) -> None:  # fmt: skip
+        self._rounds = rounds
         self._job = job
         self._exact = exact
-        self._slots = slots
+        self._slots, self._keeps = roster.slots, roster.keeps
         self._dataflow = dataflow
         self._saver = saver
         self._record = record
@@ -89,6 +97,16 @@ class Report:
         result.computed_step = max(result.computed_step or 0, result.saved_step) if self._supervisor else -1
         if state == "cancelled" and self._saver.logged_step > result.saved_step:
             result.notes.append(COMPUTED_ONCE)
+        for slot in self._slots if self._supervisor else ():
+            is_unchecked = slot.marks.votes.vouched < result.saved_step
+            if is_unchecked and len(voters.enrolled(slot, self._around.hosts)) > 1:
+                result.on_one_host += slot.marks.units
+        if result.on_one_host:
+            result.notes.append(f"{', '.join(result.on_one_host)}: {ON_ONE_HOST}")
+        asked = {step for step in self._job.save_steps if step <= result.saved_step} - {
+            *self._job.unasked_steps
+        }
+        result.notes += inheritance.kept_notes(asked, result.kept, self._job.plan)
         if state == "finished" and self._exact.stop:
             result.steps, result.stopped_by = self._exact.stop
         return result
@@ -97,7 +115,10 @@ class Report:
         result, queued = self.summary(opening, end), opening and opening.is_queued
         result.units, result.moves = _units(self._job), self._record.moves
         result.note_warnings(result.warnings)
+        result.kept = self._keeps.states
         result.loops = [loop.status(lately=not end) for loop in self._dataflow.loops.values()]
+        result.loops += [self._rounds.status()] if self._rounds else []
+        untypical_steps = LOCKSTEP_STEPS if self._rounds else 0  # for a whole span, only those are timed
         for slot in self._slots:
             copy = None if queued else slot.working
             restorable = (
@@ -109,7 +130,7 @@ class Report:
                     unit.host, unit.expected_recovery_s = copy.host.name, expected_recovery_s(copy)
                 elif self._exact.is_computed:  # it has made room for the second copy
                     unit.host = slot.last_host
-                unit.step_cost_s = slot.step_cost_s if slot.timed_steps else None
+                unit.step_cost_s = slot.step_cost_s if slot.timed_steps > untypical_steps else None
                 unit.recovers_by = "snapshot" if restorable else "replay"
         return result
 
@@ -124,6 +145,9 @@ class Report:
         result.saved_step = self._exact.saved_step
         result.computed_step = self._exact.computed_step if self._supervisor else -1
         result.waiting_for = sorted({slot.marks.group.supplier for slot in lacking})
+        if refusals := self._rounds.refusals() if self._rounds and not (end or opening) else {}:
+            result.state, result.waiting_for = "stalled", sorted({*result.waiting_for, *refusals})
+            result.notes += [f"It waits for scouts of {name}: {why}." for name, why in refusals.items()]
         result.recoveries, result.started_at = record.recoveries, record.started_at
         result.paused_s = record.paused_s(self._around.clock.unix_s)
         result.warnings = saver.saved_warnings
@@ -139,6 +163,8 @@ class Report:
             result.notes += self._waits(opening, lacking)
             if result.state == "running" and result.notes and (opening or self._still_s() >= _STANDSTILL_S):
                 result.held_up = result.notes[0]
+        if record.inherited:
+            result.notes += inheritance.notes(record.inherited, self._job.plan)
         for index in record.unfaithful_groups:
             units = _names(self._slots[index])
             result.notes.append(f"{units}: a snapshot proved unfaithful, so it recovers by replay.")
@@ -147,6 +173,7 @@ class Report:
                 f"Before it began, {listed(moved)} got a new platform, as no host would take the first."
             )
         result.notes += differences.notes(record, self._slots, self._exact.end_step)
+        result.notes += self._rounds.notes() if self._rounds else []
         if self._supervisor:
             result.notes += self._treatments(self._supervisor)
         if self._supervisor and not self._supervisor.exchange.settled:
@@ -202,12 +229,22 @@ class Report:
                 f"{_names(alone[0])} ({alone[0].marks.group.supplier}) may have only one instance for now, so"
                 " rows are saved once they have been computed again, at the latest after the last step."
             )
+        elif not lacking and self._is_replaying_inherited_rows():
+            yield f"Its units replay the rows that it starts from: {self._hold_up()}."
         elif not lacking and self._exact.stored_step > self._exact.saved_step:
             slowest = min(self._slots, key=lambda slot: slot.marks.agreed)
             yield f"Its newer rows wait for their second computation: {_state_of_second(slowest)}."
+        elif not lacking and self._rounds and self._rounds.front:
+            yield f"It saves a span of steps at a time, and its scouts are at step {self._rounds.front:,}."
+
+    def _is_replaying_inherited_rows(self) -> bool:
+        inherited = self._record.inherited
+        return bool(inherited and inherited.step and len(inherited.restored_steps) < len(self._slots))
 
     def _still_s(self) -> float:
-        moved_s = max(self._saver.stored_s, self._begun_s)
+        moved_s = max(self._saver.saved_s, self._begun_s, self._rounds.moved_s if self._rounds else 0.0)
+        if any(slot.is_alone for slot in self._slots):  # then drafts are all that it can make
+            moved_s = max(moved_s, self._saver.stored_s)
         if self._seconds and self._exact.is_computed:
             moved_s = max(moved_s, self._seconds.moved_s)
         return self._around.clock.now_s - moved_s
@@ -224,7 +261,13 @@ class Report:
         exact = self._exact
         if self._saver.logged_step > exact.stored_step:
             return "it waits for its brokers' disks"
+        if self._rounds and self._rounds.front and all(map(_is_level, self._slots)):
+            late = (f"{_names(slot)} ({slot.marks.group.supplier})" for slot in self._rounds.awaited())
+            return f"it waits for the scouts of {listed(late)}, after step {self._rounds.front:,}"
         slot = min(self._slots, key=lambda slot: (slot.marks.real, _is_level(slot)))
+        slowest = min(self._slots, key=lambda slot: slot.marks.agreed)
+        if _is_level(slot) and slowest.marks.agreed < exact.stored_step and not slowest.is_alone:
+            return f"its newer rows wait for their second computation: {_state_of_second(slowest)}"
         copy, marks = slot.working, slot.marks
         who = f"it waits for {_names(slot)} ({marks.group.supplier})"
         if copy is None:

@@ -5,9 +5,10 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from convoy.master import inheritance
 from convoy.master.copies import mishaps
 from convoy.master.copies.blame import Blame, Deadlocked, Outvoted
-from convoy.master.copies.copy import Copy
+from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.feeder import Differs, Feeder, RowsWanted
 from convoy.master.copies.roster import Roster
@@ -19,6 +20,7 @@ from convoy.master.exact.marks import Stage
 from convoy.master.exact.run import ExactRun, Failure, Inconsistent
 from convoy.master.forecast import Forecast
 from convoy.master.leadership import Leadership
+from convoy.master.lockstep import Lockstep
 from convoy.master.opening import Opening
 from convoy.master.report import Report
 from convoy.master.runlog import (
@@ -34,7 +36,10 @@ from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.scouting import Scouting
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
+from convoy.master.within.rounds import Rounds
+from convoy.scenario.model import own_models
 from convoy.wire.formats.records import Kind
+from convoy.wire.formats.trails import went_on
 from convoy.wire.messages import seat_times
 from convoy.wire.messages.status import RunStatus, State
 from convoy.wire.messages.stepping import (
@@ -42,6 +47,7 @@ from convoy.wire.messages.stepping import (
     Declined,
     Failed,
     FromCopy,
+    Kept,
     Lost,
     Outlook,
     Outputs,
@@ -57,6 +63,9 @@ _DISAGREED = "a scout once disagreed with its real unit, so the loop was rebuilt
 
 class TakenBack(Exception):
     """The run has voided its unsaved rows. Once that is saved, it must be built anew from its log."""
+
+    def __init__(self, status: RunStatus) -> None:
+        self.status = status  # to show until then
 
 
 class Run:
@@ -78,25 +87,35 @@ class Run:
         exchange, self._record = log.last(Kind.EXCHANGE), saved_places(log)
         if exchange and exchange[0] < self._record.first_attempt:
             exchange = None
+        warners = inheritance.warners(self._record.inherited, rows.saved_step, rows.found_step)
         self.exact = ExactRun(job.plan, rows, rows.saved_step, rows.found_step, sheet, stop_history)
-        self._differences = Differences(job.id, self._record)
+        self._differences = Differences(job.id, self._record, around.hosts, self.exact.stored_step)
         self.roster = Roster(job, leadership.epoch, log, rows, self.exact, around, routes, leadership.numbers)
         for index, lines in self._record.lines.items():
             self.roster.slots[index].working_line, self.roster.slots[index].second_line = lines
-        for slot in self.roster.slots:
-            slot.outvoted_hosts = self._differences.outvoted_hosts(slot)
+        for index, names in self._record.outvoted.items():
+            self.exact.groups[index].votes.barred.update(names)
         self._saver = Saver(self.exact, log, rows, around.clock)
+        self._saver.warnings.expect_unknown(warners)
+        self._hold_warnings()
         self._feeder = Feeder(self.exact, self._saver.warnings, around.send, around.clock)
         self._dataflow = Dataflow(self.exact, self.roster.slots, self._feeder)
-        self.roster.on_turn_end = self._dataflow.note_turn_end
+        self._lockstep = Lockstep(job, self.exact, self.roster.slots, self._feeder, around.switchboard)
+        self.roster.on_turn_end = self._note_turn_end
+        slots, record = self.roster.slots, self._record
+        self._rounds = None
+        if self.exact.bands:
+            self._rounds = Rounds(job, self.exact, slots, self._feeder, log, record, around)
+            self._dataflow.is_rationed = self._rounds.is_rationed
         self._report = Report(
-            job, self.exact, self.roster.slots, self._dataflow, self._saver, self._record, around
+            job, self.exact, self.roster, self._dataflow, self._saver, record, around, self._rounds
         )
         self._paused = False  # for an unreachable supplier. Rows that others can still compute wait here.
         self._end_index: int | None = None
         self._has_early_blocks = False  # see `Feeder.puts_aside`
         self._is_cancelled = False  # and waits only for the second computation of its drafts
         self._review_s = 0.0  # when its copies, and its loops in lockstep, are next looked at
+        self._troubled_s = around.clock.now_s  # when one of them last did not simply step
         self._in_nobodys_way_s = (
             around.clock.now_s
         )  # when it last was not stalled on seats that others wait for
@@ -110,6 +129,14 @@ class Run:
             self._record.places, self._record.paused_at = [], None  # a pause before row 0 leaves no trace
         if self._record.paused_at is not None:
             self._give_up_places()
+
+    def _hold_warnings(self) -> None:
+        for index, step in self._saver.warnings.secure_steps.items():
+            self.roster.slots[index].warnings_step = step
+
+    def _note_turn_end(self, slot: Slot) -> None:
+        self._lockstep.recall(self._around.clock.now_s)
+        self._dataflow.note_turn_end(slot)
 
     def precedents(self) -> list[Precedent]:
         loops = self._dataflow.loops.values()
@@ -130,6 +157,10 @@ class Run:
     def _lacks_places(self) -> bool:
         is_queued_again = self.has_begun and self.opening is not None
         return is_queued_again or bool((self.opening or self._supervisor).lacking())
+
+    @property
+    def is_deep_in_span(self) -> bool:
+        return bool(self._rounds and self._rounds.is_deep_in_span)
 
     def review_seats(self) -> None:
         """Call it every second. A stalled run makes way once others have waited long for its seats."""
@@ -175,7 +206,7 @@ class Run:
         if exact.stored_step < 0:
             for marks, beginning in zip(exact.groups, exchange.beginnings, strict=True):
                 exact.take_first_row(marks, beginning.row)
-        for stage in exact.stages:
+        for stage in exact.stages[bool(self._rounds) :]:
             # A loop that only an empty array closes has no cycle of values, and needs no scouts.
             if len(stage.groups) > 1 and all(marks.inner and marks.readers for marks in stage.groups):
                 self._dataflow.loops[stage] = Scouting(
@@ -197,11 +228,11 @@ class Run:
         )
         self._blame = Blame(
             exact, roster, supervisor, differences, seconds, around.clock, partial(self.end, "failed"),
-            lambda: self._saver.written_step, self.job,
+            lambda: self._saver.written_step, self.job, self._record.inherited,
         )  # fmt: skip
         now_unix_s = around.clock.unix_s
         started_at = (self._record.started_at or now_unix_s) + self._record.paused_s(now_unix_s)
-        self._forecast = Forecast(exact, slots, self._dataflow.loops, around.clock, started_at)
+        self._forecast = Forecast(exact, slots, self._dataflow.loops, around.clock, started_at, self._rounds)
         self._report.note_begun(supervisor, seconds, self._forecast)
 
     def _scouts_off(self, stage: Stage) -> str | None:
@@ -212,6 +243,8 @@ class Run:
         if reason := self._log.scouts_off or too_wide(stage):
             return reason
         unwilling = sorted({marks.group.supplier for marks in stage.groups if not marks.group.scouts})
+        if any(map(own_models.is_own, unwilling)):
+            return own_models.NO_SCOUTS
         return f"not switched on by {', '.join(unwilling)}" if unwilling else None
 
     def tick(self) -> None:
@@ -222,9 +255,26 @@ class Run:
             self._follow(self.opening)
             return
         clock = self._around.clock
-        reviews = clock.now_s >= self._review_s or not self._supervisor.is_untroubled
+        if is_troubled := not self._supervisor.is_untroubled:
+            self._troubled_s = clock.now_s
+        reviews = clock.now_s >= self._review_s or is_troubled
+        if reviews or not self.is_lent:
+            self._catch_up()
+            if self._end_index is None and not self.opening:
+                self._tend(reviews)
+                self._lend()
+            if reviews or self.is_lent:
+                # An open model's waits are seen only from review to review; see `ageing`.
+                is_pure = not any(slot.is_impure for slot in self.roster.slots)
+                calm_s = (clock.now_s - self._troubled_s) * is_pure
+                self._review_s = clock.now_s + clock.review_gap_s(self.is_lent, calm_s)
+
+    @property
+    def is_lent(self) -> bool:
+        return bool(self._lockstep.lent)
+
+    def _tend(self, reviews: bool) -> None:
         if reviews:
-            self._review_s = clock.now_s + clock.review_gap_s
             self._supervisor.tick()
         lacking = self._supervisor.lacking()
         if lacking and self._is_cancelled:
@@ -246,8 +296,12 @@ class Run:
                 self._blame.ask_again(stage)
         try:
             self._dataflow.tick(reviews)
+            if self._rounds:
+                for copy in self._rounds.useless_copies():
+                    self._supervisor.pass_over(copy)
+                self._rounds.advance()
             if reviews or self._saver.due:
-                self._write(self._saver.due)
+                self._write(self._saver.due, has_reviewed=reviews)
         except Inconsistent as error:
             self._rewind(error)
 
@@ -268,18 +322,50 @@ class Run:
             self.opening = None
             self._record.earlier_paused_s = self._record.paused_s(self._around.clock.unix_s)
             self._record.paused_at = None
+            self._record.started_at = self._record.started_at or self._around.clock.unix_s
             self._supervisor.relaunch()
             self._write_places()
         elif (places := opening.take_places()) is not None:
             self.roster.note_places_written(self._saver.write_places(replace(self._record, places=places)))
 
     def receive(self, copy: Copy, message: FromCopy) -> None:
+        lockstep = self._lockstep
+        if not (lockstep.lent or lockstep.waiting):
+            self._hear(copy, message)
+        elif not (lockstep.lent and lockstep.puts_off(copy, message)):
+            lockstep.waiting.append((copy, message))
+            self.renew_circuits()
+
+    def renew_circuits(self) -> None:
+        """Hears what its lent loops have done, and lends them again."""
+        self._catch_up()
+        self._lend()
+
+    def _catch_up(self) -> None:
+        self._lockstep.recall(self._around.clock.now_s)
+        while self._lockstep.waiting:
+            copy, message = self._lockstep.waiting.popleft()
+            self.speaker = copy.host.name
+            self._hear(copy, message)
+        self.speaker = None
+
+    def _lend(self) -> None:
+        """Not beside scouts, each of whose answers would cost a recall."""
+        has_scouts = any(loop.active for loop in self._dataflow.loops.values())
+        if self._end_index is None and not (self.opening or self._lockstep.waiting or has_scouts):
+            for stage in self._dataflow.loops:
+                self._lockstep.lend(stage, self._around.clock.now_s)
+
+    def _hear(self, copy: Copy, message: FromCopy) -> None:
         if self._end_index is not None or copy.role is Role.RETIRED:
             return
         if type(message) is Lost and message.cause == "open":
             copy.slot.history.is_open = True
         elif type(message) is Reading and self.opening:
             copy.slot.needs = message.needs
+        elif type(message) is Kept:
+            self.roster.keeps.note(copy, message)
+            return
         if opening := self.opening:
             opening.receive(copy, message)
             self._follow(opening)
@@ -316,21 +402,23 @@ class Run:
 
     def _take_back(self) -> None:
         """Any group may have read the wrong row by now, so all begin again, in new lines."""
+        status = self.status()
         self.roster.release_all(forgets_snapshots=True)
         self.roster.input_sums.void()
-        self._differences.forget_unsaved(written_step := self._saver.written_step)
+        self._differences.forget_unsaved(self.roster.slots, written_step := self._saver.written_step)
         for slot in self.roster.slots:
             slot.working_line = max(slot.working_line, slot.second_line) + 1
             slot.second_line = slot.working_line + 1
         record = self._supervisor.take_record()
         assert record
-        record.attempt, record.givers = record.attempt + 1, {}
-        for group, given in record.votes.items():
-            record.votes[group] = {line: min(step, written_step) for line, step in given.items()}
+        record.attempt += 1  # whoever builds the run anew counts no vote for a row that is not stored
+        if (inherited := record.inherited) and inherited.step > written_step:
+            inherited.step, inherited.why = max(written_step, 0), inherited.why or "rows were taken back"
         if written_step < 0:  # row 0 may be the wrong one
-            record.first_attempt, record.votes, record.started_at = record.attempt, {}, None
+            record.first_attempt, record.tallies, record.started_at = record.attempt, {}, None
         self._saver.write_places(record)
-        raise TakenBack
+        status.computed_step = status.saved_step
+        raise TakenBack(status)
 
     def _take_outputs(self, copy: Copy, outputs: Outputs) -> None:
         marks, saver = copy.slot.marks, self._saver
@@ -381,6 +469,7 @@ class Run:
         if copy.role is Role.WORKING and slot.needs is None:
             slot.needs = attached.needs
         copy.restored_step, copy.from_image = attached.restored_step, attached.from_image
+        copy.trail = went_on(attached.trail, attached.restored_step, copy.host.name)
         copy.is_pure, copy.apart_s = attached.is_pure, self.roster.apart_s(copy)
         if not self._feeder.fits_log(copy, attached) or (copy.is_twin and not copy.restored_step):
             self._supervisor.drop(copy)
@@ -403,6 +492,8 @@ class Run:
         marks, stream = copy.slot.marks, copy.stream
         loop = self._dataflow.loops.get(marks.stage)
         match message:
+            case Scouted() if self._rounds and copy.role is Role.WORKING:
+                self._rounds.take(marks, message)
             case Scouted() if loop and copy.role is Role.WORKING and message.turn == stream.turn:
                 loop.take(marks, message)
                 self._dataflow.advance(marks.stage)
@@ -425,6 +516,11 @@ class Run:
 
     def _rewind(self, error: Inconsistent) -> None:
         stage = error.stage
+        if self._rounds and stage is self._rounds.stage:  # its accepted inputs may rest on a wrong row
+            if not (sentence := self._rounds.note_contradiction(error.scouted)):
+                self._take_back()
+            self.end("failed", sentence)
+            return
         loop = self._dataflow.loops.get(stage)
         if loop:
             loop.recall()  # its guesses lie beyond the step that the stage goes back to
@@ -440,16 +536,19 @@ class Run:
             record.notes = self._report.summary(self.opening, "cancelled").notes
             self.roster.note_places_written(self._saver.write_places(record))
 
-    def _write(self, due: bool) -> None:
+    def _write(self, due: bool, has_reviewed: bool = False) -> None:
         """Append new places, then rows, and the end once it has been reached."""
         if self._end_index is not None:
             return
+        if not has_reviewed:
+            self._seconds.review_lone_hosts()
         self._write_places()
         if self._paused:
             return
         lacks_second = any(slot.is_alone for slot in self.roster.slots)
         self._saver.write_rows(due, self._feeder.ceiling, lacks_second)
         self.roster.input_sums.write(self._saver.logged_step)
+        self.roster.keeps.write(self._saver.logged_step)
         if self._is_cancelled:
             if self._saver.written_step >= self.exact.end_step:
                 self.end("cancelled")
@@ -466,6 +565,7 @@ class Run:
 
     def cancel(self) -> None:
         """A group that is alone has saved nothing yet, so its steps so far are first computed again."""
+        self._catch_up()
         if self._is_cancelled or self._end_index is not None:
             return
         if self.opening or not any(slot.is_alone for slot in self.roster.slots):
@@ -483,6 +583,8 @@ class Run:
             self._end_index = self._log.append(Kind.END, 0, msgspec.msgpack.encode(status))
 
     def note_saved(self, index: int) -> None:
+        if self._rounds:
+            self._rounds.note_saved(index)
         for copy in self.roster.note_saved(index):
             if self._end_index is None:
                 self._supervisor.note_released(copy.slot)
@@ -493,5 +595,6 @@ class Run:
                 self._seconds.tick()
             if self._saver.has_agreed_drafts:
                 self._write(due=False)
+        self._hold_warnings()
         if self._end_index is not None and index >= self._end_index:
             self.roster.release_all(run_over=True)

@@ -5,7 +5,8 @@ from typing import Literal, Protocol
 import zstandard
 from msgspec import Struct, field, msgpack
 
-from convoy.wire.formats.records import Kind
+from convoy.wire.formats.records import Branch, Kind
+from convoy.wire.formats.trails import Trail
 from convoy.wire.messages.status import Recovery, RunStatus
 from convoy.wire.messages.stepping import Beginning
 
@@ -65,6 +66,10 @@ def read_exchange(log: SavedLog, data: bytes) -> ExchangeRecord:
         if not (records := log.read(Kind.EXCHANGE_PART, mark, 1)):
             raise Unreadable
         parts.append(records[0][1])
+    return joined_exchange(parts)
+
+
+def joined_exchange(parts: list[bytes]) -> ExchangeRecord:
     return msgpack.decode(zstandard.decompress(b"".join(parts)), type=ExchangeRecord)
 
 
@@ -77,7 +82,7 @@ class Place(Struct):
 
 
 # Who was wrong: the copy that differed, the one that first gave the row, a snapshot, or the model itself.
-Verdict = Literal["outvoted", "upheld", "snapshot", "model", "moot"]  # only 0.6.0 stored the last
+Verdict = Literal["outvoted", "upheld", "snapshot", "model", "lost", "moot"]  # only 0.6.0 stored the last
 
 
 class Difference(Struct):
@@ -91,7 +96,37 @@ class Difference(Struct):
     verdict: Verdict | None = None
     row: bytes = b""  # a fingerprint of what it gave
     in_warning: bool = False  # only its warning differs
-    first_host: str = ""  # of the working copy
+    first_host: str = ""  # that gave the row first
+    is_between_hosts: bool = False  # of one that fails its run: each host has repeated its own rows
+    is_majority: bool = False  # another host has given the same row, and neither is the first
+
+
+class Tally(Struct):
+    """The votes for a group's rows, as they stood at a record."""
+
+    given: dict[int, int] = {}  # as in `Marks`
+    vouched: int = -1  # as in `Votes`...
+    cast: list[tuple[Trail, int]] = []  # ...and so are these
+    trail: Trail = ()  # of the copy that gives all later rows, until the next record
+    is_provisional: bool = True  # or else two hosts give every row that is saved until then
+
+
+class Contradiction(Struct):
+    """Two computations of a coupled run's row differed, so its span was taken back."""
+
+    step: int  # the last that was beyond doubt
+    group: int | None  # whose scout gave one of the two, if any did...
+    host: str | None  # ...and where
+
+
+class Inherited(Struct):
+    """What a run has of an earlier one's rows: see `inheritance`."""
+
+    branch: Branch
+    step: int  # the last of them, or 0 if it has none
+    why: str = ""  # if that is less than the branch says
+    warners: list[int] = []  # the groups that warned in those steps
+    restored_steps: dict[int, int] = {}  # by group that has caught up: where its first copy began
 
 
 class PlacesRecord(Struct):
@@ -107,8 +142,8 @@ class PlacesRecord(Struct):
     differences: list[Difference] = []
     seconds: dict[int, Place] = {}  # by group
     lines: dict[int, tuple[int, int]] = {}  # by group: of its working and its second copy, unless 0 and 1
-    votes: dict[int, dict[int, int]] = {}  # by group: `Marks.given`, as it was then
-    givers: dict[int, list[tuple[str, int]]] = {}  # by group: the hosts and lines whose rows are not repeated
+    tallies: dict[int, Tally] = {}  # by group
+    outvoted: dict[int, list[str]] = {}  # by group: `Votes.barred`
     impure_groups: list[int] = []
     attempt: int = 0  # how often unsaved rows have been taken back. Drafts of an earlier attempt are void...
     first_attempt: int = 0  # ...and so is an exchange from before this one
@@ -117,6 +152,8 @@ class PlacesRecord(Struct):
     paused_at: float | None = None
     earlier_paused_s: float = 0.0
     notes: list[str] = []  # those of its status that hold for good
+    contradictions: list[Contradiction] = []
+    inherited: Inherited | None = None
 
     def paused_s(self, unix_s: float) -> float:
         """In all, since the run's start."""

@@ -76,6 +76,7 @@ class Saver:
         return (self._exact.stored_step - then_step) / max(now_s - then_s, _SAVE_S)
 
     def write_places(self, record: PlacesRecord) -> int:
+        self.warnings.write_found(self.logged_step)
         return self._log.append(Kind.PLACES, 0, msgspec.msgpack.encode(record))
 
     def write_rows(self, due: bool, ceiling: int, lacks_second: bool) -> None:
@@ -84,6 +85,8 @@ class Saver:
         No group is fed past the `ceiling` until more rows are stored.
         """
         exact, ready = self._exact, self._exact.storable_step()
+        if due:
+            self.warnings.write_found(self.logged_step)
         agreed = min(ready, exact.agreed_step)
         least = 1 if due or agreed == exact.end_step else self.record_steps
         while agreed - self.written_step >= least and (data := self._pack(self.written_step + 1, agreed)):
@@ -122,6 +125,7 @@ class Saver:
         """True if more rows are saved or stored."""
         exact, now_s = self._exact, self._clock.now_s
         before = exact.saved_step, exact.stored_step
+        self.warnings.note_saved(index)
         while self._unsaved_drafts and self._unsaved_drafts[0][0] <= index:
             exact.note_stored(self._unsaved_drafts.popleft()[1])
         while self._unsaved_rows and self._unsaved_rows[0][0] <= index:

@@ -4,14 +4,20 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from convoy.master.footprint import MOST_CREDIT_BYTES
+from convoy.master.hindmost import Hindmost
 from convoy.master.placement.hosts import Hosts
 from convoy.master.placement.refusals import Refusals
 from convoy.master.placement.seat_owners import SeatOwners
 from convoy.master.placement.seating import Seating
+from convoy.master.switchboard import Switchboard
 from convoy.wire.formats.cache import Cache
 from convoy.wire.messages.hosting import Message
 
 _LINEUPS_BYTES = 4 << 20
+_MANY_RUNS, _REVIEW_GAP_S = 32, 0.5  # in lockstep, a review at each shift would cost more than the steps
+_LOAN_S_A_RUN = 0.05  # so 20 recalls a second, until that would delay saving
+_LONG_LOAN_S, _LONGEST_LOAN_S = 1.5, 3.0
+_CALM_SHARE = 0.1
 
 
 @dataclass(slots=True)
@@ -22,12 +28,21 @@ class Clock:
     unix_offset_s: float = 0.0
     lag_s: float = 0.0  # how long events wait for this broker, beyond what they do when it has CPU to spare
     save_gap_s: float = 0.0  # between a run's records that are not full
-    review_gap_s: float = 0.0  # between two reviews of a run's copies, while all of them work
+    running: int = 0  # how many of this broker's runs step
     credit_bytes: int = MOST_CREDIT_BYTES  # of rows that each run may hold beyond its saved step
 
     @property
     def unix_s(self) -> float:
         return self.now_s + self.unix_offset_s
+
+    def review_gap_s(self, is_lent: bool, calm_s: float) -> float:
+        """Between two reviews of a run whose copies all work. Each recalls its loops; see `lockstep`.
+
+        Its rows are saved one or two gaps late, so the longest are for runs that have long been `calm`.
+        """
+        longest_s = min(max(_CALM_SHARE * calm_s, _LONG_LOAN_S), _LONGEST_LOAN_S)
+        loan_s = min(self.running * _LOAN_S_A_RUN, longest_s) if is_lent else 0.0
+        return max(loan_s, _REVIEW_GAP_S if self.running >= _MANY_RUNS else 0.0)
 
 
 @dataclass(slots=True, frozen=True)
@@ -39,7 +54,9 @@ class Surroundings:
     hosts: Hosts
     seats: SeatOwners
     shares: dict[str, float]  # by company; any other has 1
+    switchboard: Switchboard
     seating: Seating = field(default_factory=Seating)
     clock: Clock = field(default_factory=Clock)
+    hindmost: Hindmost = field(default_factory=Hindmost)
     refusals: Refusals = field(default_factory=Refusals)
     started_lineups: Cache[int, bool] = field(default_factory=lambda: Cache(_LINEUPS_BYTES))  # see `Starter`

@@ -5,9 +5,12 @@ are compared like rows: a step is saved only if both copies warned in it, or nei
 See journal/warnings.md.
 """
 
+from collections import deque
+
 import msgspec
 from msgspec import Struct
 
+from convoy.master.exact.marks import UNLIMITED
 from convoy.master.runlog import RunLog
 from convoy.scenario.model.plan import Plan
 from convoy.wire.formats.records import Kind
@@ -29,6 +32,7 @@ class _Drafted(Struct):
 
     first_step: int = 0
     groups: dict[int, Warned] = {}
+    known_steps: dict[int, int] = {}  # by group that replays an earlier run's rows: how far those are known
 
 
 def saved_warnings(log: RunLog, saved_step: int) -> WarningsRecord:
@@ -53,6 +57,10 @@ class WarningCount:
         self._log = log
         self._last_step = max(saved.last_step, saved_step, 0)
         self._groups = [WarnedSteps(self._last_step + 1) for _ in plan.groups]
+        self._known_steps: dict[int, int] = {}  # by group, if no copy has yet given all its stored rows
+        self._written_steps: dict[int, int] = {}  # those as the log has them, or UNLIMITED...
+        self.secure_steps: dict[int, int] = {}  # ...and as a majority has. Workers must keep later warnings
+        self._unsaved_steps: deque[tuple[int, dict[int, int]]] = deque()  # by the index of their record
         last = log.last(Kind.DRAFT_WARNINGS)
         self._drafted = msgspec.msgpack.decode(last[1], type=_Drafted) if last else _Drafted()
         if (count := stored_step + 1 - self._drafted.first_step) > 0 and stored_step > saved_step:
@@ -75,14 +83,28 @@ class WarningCount:
             return None
         return min(self._at_start[group].symmetric_difference(attached.warned), default=None)
 
+    def expect_unknown(self, groups: list[int]) -> None:
+        """These have warned in unsaved steps of an earlier run. The first copy to take one shows if there."""
+        known = self._drafted.known_steps
+        self._known_steps = {group: max(known.get(group, 0), self._last_step) for group in groups}
+        self.secure_steps, self._written_steps = dict(self._known_steps), dict(self._known_steps)
+
     def take(self, group: int, outputs: Outputs) -> None:
         """Of a block of new rows."""
+        self._known_steps.pop(group, None)
         self._groups[group].put(outputs.first_step, outputs.count, self._bits(group, outputs.warned))
+
+    def take_repeated(self, group: int, outputs: Outputs) -> None:
+        """Of a block with no difference."""
+        if self._known_steps.get(group, UNLIMITED) < (last := outputs.first_step + outputs.count - 1):
+            self.take(group, outputs)
+            self._known_steps[group] = last
 
     def difference(self, group: int, outputs: Outputs) -> tuple[int, int] | None:
         """Of a repeated block: the first unsaved step that warned in one copy alone, and its unit."""
         first = max(outputs.first_step, self._last_step + 1)
-        if (count := outputs.first_step + outputs.count - first) <= 0:
+        end = min(outputs.first_step + outputs.count, self._known_steps.get(group, UNLIMITED) + 1)
+        if (count := end - first) <= 0:
             return None
         known, bits = self._groups[group].get(first, count), self._bits(group, outputs.warned)
         skipped, found = first - outputs.first_step, []
@@ -96,9 +118,23 @@ class WarningCount:
         first = self._last_step + 1
         packed = (pack(steps.get(first, max(last_step + 1 - first, 0))) for steps in self._groups)
         groups = {group: warned for group, warned in enumerate(packed) if warned}
-        if (drafted := _Drafted(first * bool(groups), groups)) != self._drafted:
+        known = self._written_steps = self._found_steps()
+        if (drafted := _Drafted(first * bool(groups), groups, known)) != self._drafted:
             self._drafted = drafted
-            self._log.append(Kind.DRAFT_WARNINGS, 0, msgspec.msgpack.encode(drafted))
+            index = self._log.append(Kind.DRAFT_WARNINGS, 0, msgspec.msgpack.encode(drafted))
+            self._unsaved_steps.append((index, known))
+
+    def _found_steps(self) -> dict[int, int]:
+        return {group: self._known_steps.get(group, UNLIMITED) for group in self._written_steps}
+
+    def write_found(self, logged_step: int) -> None:
+        """Of an earlier run's rows. Call it before their votes are appended, as those rest on it."""
+        if self._found_steps() != self._written_steps:
+            self.write_drafts(logged_step)
+
+    def note_saved(self, index: int) -> None:
+        while self._unsaved_steps and self._unsaved_steps[0][0] <= index:
+            _, self.secure_steps = self._unsaved_steps.popleft()
 
     def write(self, last_step: int) -> None:
         """Call it before the rows up to this step are appended as saved ones."""

@@ -18,19 +18,22 @@ from convoy.scenario.semantics.init_search import Search
 ORDER_FILE, ERROR_FILE, PROGRESS_FOLDER = "order", "error", "progress"
 SEARCH_FILE, STOP_FILE, WARNINGS_FILE = "search", "stop", "warnings"
 AGAIN_FILE = "again"  # the scenario must begin again in new processes. It lists the builds that are open
+DIFFERING_FILE = "differing"  # with an error: the build that gave other rows in a runner than outside one
 
 
 def _compute(scratch: Path) -> None:
     pipe = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
-    plan, models, search, open_builds, last_counted_step = msgspec.msgpack.decode(
-        (scratch / ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model], Search, set[str], int]
+    plan, models, search, open_builds, differing_builds, last_counted_step, hang_s = msgspec.msgpack.decode(
+        (scratch / ORDER_FILE).read_bytes(),
+        type=tuple[Plan, dict[str, Model], Search, set[str], set[str], int, float],
     )
     isolate.dedicate_process()
     processes = UnitProcesses()
     processes.settle(scratch, [models[unit.sha256] for _, unit in plan.unit_specs()])
     # Only now, as numpy starts threads.
     from convoy.reference.in_runners import TurnedOutOpen, preferring_runners
+    from convoy.reference.pilots import open_pilot
     from convoy.reference.plain_loop import Attempts, run
     from convoy.reference.second_computation import second_computation
 
@@ -45,10 +48,14 @@ def _compute(scratch: Path) -> None:
             begin_again()
 
     attempts, has_stepped, given_bytes = Attempts(plan, search, note_attempt), False, 0
-    attempts.last_counted_step = last_counted_step
-    with pipe, second_computation(preferring_runners(processes.alone, open_builds)) as second:
+    attempts.last_counted_step, attempts.hang_timeout_s = last_counted_step, hang_s
+    make = preferring_runners(processes.alone, open_builds, differing_builds)
+    make_pilot = preferring_runners(open_pilot, open_builds, differing_builds)
+    with pipe, second_computation(make) as second:
         try:
-            for rows in run(plan, models, scratch / PROGRESS_FOLDER, scratch, attempts, second.make):
+            for rows in run(
+                plan, models, scratch / PROGRESS_FOLDER, scratch, attempts, second.make, make_pilot
+            ):
                 if has_stepped and (missed := processes.missed_server(0)):
                     options = "This command takes them as --forward, --absent, --shared-path and --network"
                     raise ConvoyError(f"{missed.unit} failed, as {missed.detail}. {options}")
@@ -60,6 +67,8 @@ def _compute(scratch: Path) -> None:
                     sound_bytes = difference.step * plan.row_cells * CELL_BYTES - given_bytes
                     if sound_bytes < len(rows):
                         pipe.write(rows[:sound_bytes])
+                        if build := second.build_outside_runner(difference.unit):
+                            (scratch / DIFFERING_FILE).write_text(build)
                         raise difference
                 if attempts.stop_watcher.stop:  # now, as a model may block while it is closed
                     (scratch / STOP_FILE).write_bytes(msgspec.msgpack.encode(attempts.stop_watcher.stop))

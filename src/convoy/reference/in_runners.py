@@ -1,7 +1,8 @@
 """Puts a unit in a runner if a host would, and the unit could tell.
 
 Only there does it have its run's clock. And a unit that needs a process to itself uses that one's stack and
-heap, which outside a runner hold what Python has left.
+heap, which outside a runner hold what Python has left. Any other unit can tell only by its addresses, which
+its second computation shows.
 
 A host knows from its probe which models are contained. Here each is tried, and one that reaches outside its
 runner is computed as an open one from step 0, as a host would do it. The second computation shows whether a
@@ -63,8 +64,8 @@ def _with_images(model: Model) -> Model:
     return replace(model, access=replace(model.access, images=True))
 
 
-def _needs_runner(model: Model) -> bool:
-    could_tell = bool(model.may_read_clock or model.own_process)
+def _needs_runner(model: Model, has_differed: bool = False) -> bool:
+    could_tell = bool(model.may_read_clock or model.own_process or has_differed)
     return could_tell and not model.is_known_open and not contained.obstacle(_with_images(model))
 
 
@@ -75,14 +76,24 @@ def probed(model: Model) -> Model:
     return replace(model, is_known_open=probe(_with_images(model)).images_problem is not None)
 
 
-def preferring_runners(make_open: Make, open_builds: set[str]) -> Make:
-    """`open_builds` has the SHA-256 of each model that is known to be open, and gets those that are found."""
+def hosts_would_contain(model: Model) -> bool:
+    verdict = probe(model)
+    return verdict.repeatable and verdict.images_problem is None
 
-    def make(spec: GroupSpec, models: list[Model], folder: Path, fd: int, care: Care) -> Group | Remote:
+
+def preferring_runners(make_open: Make, open_builds: set[str], differing_builds: set[str]) -> Make:
+    """Both sets have SHA-256s: of the models that are known to be open, and of those that differ in a runner.
+
+    The first gets those that are found.
+    """
+
+    def make(
+        spec: GroupSpec, models: list[Model], folder: Path, fd: int, care: Care, index: int
+    ) -> Group | Remote:
         model = models[0]
-        if _needs_runner(model) and model.sha256 not in open_builds:
+        if _needs_runner(model, model.sha256 in differing_builds) and model.sha256 not in open_builds:
             try:
-                group = contained.ContainedGroup(spec, models, folder, os.dup(fd), care)
+                group = contained.ContainedGroup(spec, models, folder, os.dup(fd), care, index)
                 return cast(Group, InRunner(group, model.sha256))
             except _UNFIT:
                 progress.leave_call(fd)
@@ -92,6 +103,6 @@ def preferring_runners(make_open: Make, open_builds: set[str]) -> Make:
                     file=sys.stderr,
                 )
             open_builds.add(model.sha256)
-        return make_open(spec, models, folder, fd, care)
+        return make_open(spec, models, folder, fd, care, index)
 
     return make

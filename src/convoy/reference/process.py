@@ -22,6 +22,7 @@ from convoy.fmi.run import progress
 from convoy.fmi.sandbox import child_programs, environment, trouble
 from convoy.reference.child import (
     AGAIN_FILE,
+    DIFFERING_FILE,
     ERROR_FILE,
     ORDER_FILE,
     PROGRESS_FOLDER,
@@ -29,6 +30,7 @@ from convoy.reference.child import (
     STOP_FILE,
     WARNINGS_FILE,
 )
+from convoy.reference.in_runners import hosts_would_contain
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.init_search import Search, Symptom
@@ -50,8 +52,8 @@ class _Stopped(Exception):
 class _Again(Exception):
     """New processes are needed, whose models are initialised so."""
 
-    def __init__(self, search: Search, open_builds: set[str]) -> None:
-        self.search, self.open_builds = search, open_builds
+    def __init__(self, search: Search, open_builds: set[str], differing_builds: set[str]) -> None:
+        self.search, self.open_builds, self.differing_builds = search, open_builds, differing_builds
 
 
 class Counted:
@@ -88,7 +90,7 @@ def blocks(
     counted: Counted | None = None,
 ) -> Iterator[tuple[int, int, bytes]]:
     """All the plan's rows, as `client.result.Blocks`. `models` is keyed by SHA-256."""
-    how, given, row_bytes = _Again(Search(), set()), 0, plan.row_cells * CELL_BYTES
+    how, given, row_bytes = _Again(Search(), set(), set()), 0, plan.row_cells * CELL_BYTES
     while True:
         try:
             for step, count, rows in _attempt(plan, models, hang_timeout_s, how, counted or Counted(0)):
@@ -105,9 +107,16 @@ def _attempt(
 ) -> Iterator[tuple[int, int, bytes]]:
     row_bytes = plan.row_cells * CELL_BYTES
     with tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch:
-        Path(scratch, ORDER_FILE).write_bytes(
-            msgspec.msgpack.encode((plan, models, how.search, how.open_builds, counted.last_step))
+        order = (
+            plan,
+            models,
+            how.search,
+            how.open_builds,
+            how.differing_builds,
+            counted.last_step,
+            hang_timeout_s,
         )
+        Path(scratch, ORDER_FILE).write_bytes(msgspec.msgpack.encode(order))
         Path(scratch, PROGRESS_FOLDER).mkdir()
         child = subprocess.Popen(
             [sys.executable, "-P", "-m", "convoy.reference.child", scratch],
@@ -138,7 +147,12 @@ def _attempt(
                 child.wait()
                 child_programs.bury(Path(scratch))
         if (again := Path(scratch, AGAIN_FILE)).exists():
-            raise _Again(_last_attempt(scratch), msgspec.msgpack.decode(again.read_bytes(), type=set[str]))
+            open_builds = msgspec.msgpack.decode(again.read_bytes(), type=set[str])
+            raise _Again(_last_attempt(scratch), open_builds, how.differing_builds)
+        if (differing := Path(scratch, DIFFERING_FILE)).exists():
+            build = differing.read_text()
+            if build not in how.differing_builds and hosts_would_contain(models[build]):
+                raise _Again(_last_attempt(scratch), how.open_builds, how.differing_builds | {build})
         if (error := Path(scratch, ERROR_FILE)).exists():
             raise ConvoyError(f"{plan.name}: {error.read_text()}")
         if (stop := Path(scratch, STOP_FILE)).exists():
@@ -154,7 +168,7 @@ def _attempt(
                 if not call.step and search.is_worth_repeating(
                     plan, Symptom(plan.units[call.unit_index], kind, "reading")
                 ):
-                    raise _Again(search, how.open_builds)
+                    raise _Again(search, how.open_builds, how.differing_builds)
                 raise ConvoyError(f"{plan.name}: {plan.units[call.unit_index]} {deed} at step {call.step}")
             raise ConvoyError(f"{plan.name}: a model {deed} at step {step} or later")
         counted.read(plan, scratch)

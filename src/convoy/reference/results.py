@@ -4,7 +4,7 @@ import os
 import re
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
@@ -12,15 +12,17 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from convoy.client.results.inputs import Inputs
 from convoy.client.results.result import Result
 from convoy.client.results.selection import Selection
 from convoy.errors import ConvoyError, Refused
 from convoy.fmi.package.model import Access, Model
 from convoy.fmi.package.platform import platform_id
-from convoy.fmi.probe.describe import unpack
+from convoy.fmi.probe.describe import unpack, with_access
 from convoy.fmi.sandbox import confinement
 from convoy.reference.in_runners import probed
 from convoy.reference.process import HANG_TIMEOUT_S, Counted, blocks, find_stop
+from convoy.scenario.model import own_models
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.interface import Interface
 from convoy.scenario.model.plan import Plan
@@ -28,6 +30,7 @@ from convoy.scenario.resolve.resolver import resolve_all
 from convoy.scenario.semantics.stop_watch import Stop
 from convoy.text import quoted, suggestion
 
+_OWNER = own_models.supplier_name("here", "you")
 _USUAL_TEXT_BYTES = 256
 _MOST_TEXT_BYTES = 65_536  # that a supplier can allow
 _TOO_LONG = re.compile(r"a (?:String|Binary) of (\d+) bytes is over the limit")
@@ -42,17 +45,21 @@ def reference_results(
     jobs: int | None = None,
     access: Access | None = None,
     date: int | None = None,
+    note_rows: Callable[[int], None] = lambda count: None,
 ) -> Iterator[list[Result]]:
     """A result for each scenario, which is computed as it is read. `folder` holds SUPPLIER/MODEL.fmu.
 
     A result knows its length, so a scenario that can end early is first run to find that. So is one
     with texts in its rows, to find the room that they need: no supplier's `text_bytes` is known here.
-    The runs' `date` is now, unless it is given.
+    The runs' `date` is now, unless it is given. `note_rows` is told how many more rows a result has got.
     """
     date = date or int(time.time())
     scenarios = [replace(each, date=date) for each in scenarios]
     with tempfile.TemporaryDirectory(prefix="convoy-models-") as scratch:
-        fmus = _find_fmus(scenarios, folder)
+        own = own_models.files(scenarios)
+        names = {text: f"{_OWNER}/{own_models.model_name(path.stem, path)}" for text, path in own.items()}
+        fmus = _find_fmus(scenarios, folder) | {names[text]: path for text, path in own.items()}
+        scenarios = own_models.renamed(scenarios, names)
         with ThreadPoolExecutor(jobs or len(os.sched_getaffinity(0))) as pool:
             text_bytes = _USUAL_TEXT_BYTES
             resolved = partial(_resolved, scenarios, fmus, Path(scratch), access or Access())
@@ -68,19 +75,34 @@ def reference_results(
                 except Refused:  # no row has that much room, so those runs fail and say why
                     break
         yield [
-            _result(plan, by_hash, hang_timeout_s, selection, stop)
+            _result(plan, by_hash, hang_timeout_s, selection, stop, note_rows)
             for plan, (stop, _) in zip(plans, tried, strict=True)
         ]
 
 
 def _result(
-    plan: Plan, models: dict[str, Model], hang_timeout_s: float, selection: Selection, stop: Stop | None
+    plan: Plan,
+    models: dict[str, Model],
+    hang_timeout_s: float,
+    selection: Selection,
+    stop: Stop | None,
+    note_rows: Callable[[int], None],
 ) -> Result:
     """It is computed only as far as its last selected row, so its warnings are counted up to there."""
     last_step, reason = stop or (plan.steps, None)
     counted = Counted(max(selection.steps(plan, last_step)[-1:], default=0))
-    computed = partial(blocks, plan, models, hang_timeout_s, counted=counted)
-    return Result(plan, computed, last_step, selection, stopped_by=reason, warnings=counted.warnings.copy)
+
+    def computed(step: int) -> Iterator[tuple[int, int, bytes]]:
+        for block in blocks(plan, models, hang_timeout_s, step, counted=counted):
+            note_rows(block[1])
+            yield block
+
+    inputs = None
+    if selection.inputs:
+        inputs = Inputs(plan, lambda owner, unit: _interface(f"{owner}/{unit.model}", models[unit.sha256]))
+    return Result(
+        plan, computed, last_step, selection, stopped_by=reason, warnings=counted.warnings.copy, inputs=inputs
+    )
 
 
 def _resolved(
@@ -91,8 +113,10 @@ def _resolved(
     text_bytes: int,
 ) -> tuple[list[Plan], dict[str, Model]]:
     """The plans, and their models by SHA-256."""
+    named = {name for each in scenarios for unit in each.units.values() for name in unit.locals}
+    access = replace(access, locals=tuple(named))
     models = {
-        name: replace(unpack(fmu, scratch / f"{number}-{text_bytes}", text_bytes, wine=True), access=access)
+        name: with_access(unpack(fmu, scratch / f"{number}-{text_bytes}", text_bytes, wine=True), access)
         for number, (name, fmu) in enumerate(fmus.items())
     }
     for model in models.values():
@@ -121,14 +145,15 @@ def _try(models: dict[str, Model], hang_timeout_s: float, plan: Plan) -> tuple[S
 
 def _find_fmus(scenarios: Sequence[Scenario], folder: Path) -> dict[str, Path]:
     present = {f"{fmu.parent.name}/{fmu.stem}": fmu for fmu in sorted(folder.glob("*/*.[fF][mM][uU]"))}
-    if not present:
+    wanted = {u.model for each in scenarios for u in each.units.values() if not own_models.is_path(u.model)}
+    if wanted and not present:
         raise Refused(f"{folder}: holds no SUPPLIER/MODEL.fmu")
     for scenario in scenarios:
         for name, unit in scenario.units.items():
-            if unit.model not in present:
+            if unit.model in wanted and unit.model not in present:
                 problem = f"{folder} has no model {quoted(unit.model)}{suggestion(unit.model, present)}"
                 raise Refused(f"{scenario.origin}: units.{name}: {problem}")
-    return {unit.model: present[unit.model] for scenario in scenarios for unit in scenario.units.values()}
+    return {model: present[model] for model in sorted(wanted)}
 
 
 def _interface(name: str, model: Model) -> Interface:
@@ -137,4 +162,5 @@ def _interface(name: str, model: Model) -> Interface:
     return Interface(
         supplier, own_name, model.sha256, platform_id(), model.fmi_version, *variables, model.version,
         timing=model.timing, own_solver=model.own_solver, model_exchange=bool(model.exchange),
+        scouts=True, is_large=model.is_large, locals=model.locals,
     )  # fmt: skip

@@ -1,7 +1,8 @@
 """Computes each unit again in a runner, from the inputs that the plain loop gave it, and compares the rows.
 
-Addresses and unset memory are the same in all runners, so no host can see that a model depends on them. They
-are others in the plain loop, which alone gives the result. See bug 1644 in journal/bugs.
+There a unit has the addresses that every host gives it. So rows that pass are the cluster's, even if they
+follow those. Only the loop's own arrays lie elsewhere in a whole group, so they are moved here if the first
+computation is in a runner too. See journal/addresses.md.
 """
 
 import math
@@ -138,19 +139,27 @@ class SecondComputation:
         self._make, self._threads = make, threads
         self._units: dict[str, _Repeated] = {}  # of the last attempt at initialising
         self._progress_fds: dict[str, int] = {}
+        self._builds_outside: dict[str, str] = {}
 
-    def make(self, spec: GroupSpec, models: list[Model], folder: Path, fd: int, care: Care) -> Group | Remote:
-        first, name = self._make(spec, models, folder, fd, care), spec.units[0].name
+    def make(
+        self, spec: GroupSpec, models: list[Model], folder: Path, fd: int, care: Care, index: int
+    ) -> Group | Remote:
+        first, name = self._make(spec, models, folder, fd, care, index), spec.units[0].name
         if contained.obstacle(models[0]):
             return first
         if name not in self._progress_fds:
             self._progress_fds[name] = os.dup(fd)
-        shift = int(isinstance(first, InRunner))
+        fd, is_moved = self._progress_fds[name], isinstance(first, InRunner)
         second = partial(
-            contained.ContainedGroup, spec, models, folder, self._progress_fds[name], care, shift=shift
+            contained.ContainedGroup, spec, models, folder, fd, care, index, line=1, is_moved=is_moved
         )
-        self._units[name] = _Repeated(name, first, second, self._progress_fds[name])
+        self._units[name] = _Repeated(name, first, second, fd)
+        self._builds_outside[name] = "" if is_moved else models[0].sha256
         return cast(Group, self._units[name])
+
+    def build_outside_runner(self, unit: str) -> str:
+        """Its model's SHA-256, or nothing if its first computation is in a runner too."""
+        return self._builds_outside[unit]
 
     def first_difference(self) -> ModelError | None:
         """In the steps so far."""

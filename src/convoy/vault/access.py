@@ -58,7 +58,8 @@ def remove(path: Path) -> None:
     try:
         path.unlink(True)
     except OSError:
-        shutil.rmtree(path, ignore_errors=True)
+        with contextlib.suppress(OSError):
+            return shutil.rmtree(path)
         for parent, folders, _ in os.walk(path):
             for folder in (Path(parent, name) for name in (".", *folders)):
                 with contextlib.suppress(OSError):

@@ -3,7 +3,7 @@
     KIND/SERIES/STEP-ID.whole    a small version, in one object
     KIND/SERIES/STEP-ID.parts    a large version's manifest, written BEFORE its chunks
     KIND/SERIES/STEP-ID.done     written after them: the version now exists
-    KIND/SERIES/STEP-ID.STEP-ID.delta    a large version, as its changes since the second one named
+    KIND/SERIES/STEP-ID.STEP-ID.delta    a version, as its changes since the second one named
     KIND-chunks/SERIES/ID-N      a chunk, named after the upload that brought it
 
 A delta's version may later be written in full too, under the same ID. That ends the chain which led to it.
@@ -40,6 +40,7 @@ T = TypeVar("T")
 KEPT_VERSIONS = 2
 WHOLE_BYTES = chunks.MAX_BYTES  # a file up to this size is one object
 _UPLOADS_AT_ONCE = 4
+_MOST_DELTA_BYTES = 16 << 20  # before it is compressed
 _VERSION_NAME = re.compile(r"(\d{1,20})-[0-9a-f]{16}\.(whole|parts|done|(\d{1,20}-[0-9a-f]{16})\.delta)")
 
 
@@ -101,6 +102,11 @@ def _versions(entries: Iterable[Entry]) -> list[Version]:
             complete[_name(key)] = Version(_step(key), before.key, True, (*before.deltas, key))
             versions.append(complete[_name(key)])
     return sorted(versions, reverse=True)
+
+
+def complete_versions(listing: Iterable[Entry]) -> list[Version]:
+    """Newest first."""
+    return [version for version in _versions(listing) if version.complete]
 
 
 async def _all(action: Callable[[T], Awaitable[bool]], items: Sequence[T], at_once: int) -> bool:
@@ -195,7 +201,10 @@ class Series:
 
     async def versions(self) -> list[Version]:
         """The complete ones, newest first."""
-        return [version for version in _versions(await self._vault.list(self._folder)) if version.complete]
+        return complete_versions(await self.listing())
+
+    async def listing(self) -> Sequence[Entry]:
+        return await self._vault.list(self._folder)
 
     async def entries(self) -> list[Entry]:
         """All its objects."""
@@ -207,13 +216,20 @@ class Series:
     def _proven(self, key: str, stored: bytes | None) -> bytes | None:
         return self._signer.proven(key, stored) if self._signer else stored
 
-    async def write_delta(self, name: str, before: str, delta: bytes, share: Share, most_bytes: int) -> int:
-        """Gives its size in the vault, or 0 if that would be more."""
+    async def write_delta(
+        self, name: str, file: Path, before: str, before_file: Path, share: Share, most_bytes: int
+    ) -> Entry | None:
+        """None if it would take more than that in the vault."""
         key = f"{self._folder}/{name}.{before}.delta"
-        if len(sealed := await in_thread(partial(self._sealed, key, delta))) > most_bytes:
-            return 0
+
+        def make() -> bytes | None:
+            delta = deltas.make(before_file, file, min(2 * most_bytes, _MOST_DELTA_BYTES))
+            return delta and self._sealed(key, delta)
+
+        if not (sealed := await in_thread(make)) or len(sealed) > most_bytes:
+            return None
         await share.put(key, sealed)
-        return len(sealed)
+        return Entry(key, len(sealed), 0.0)
 
     async def write(self, step: int, file: Path, share: Share, name: str | None = None) -> None:
         name = name or new_name(step)
@@ -271,12 +287,7 @@ class Series:
         origin: Path | None = None,
     ) -> bool:
         """False if any of it is missing, damaged or unproven. `downloads` is shared by the host's reads."""
-
-        async def get(key: str) -> bytes | None:
-            async with downloads:
-                sealed = await self._vault.get(key)
-            self.read_bytes += len(sealed or b"")
-            return sealed
+        get = partial(self._download, downloads)
 
         async def receive(places: list[Part]) -> bool:
             key = f"{self._chunks}/{places[0].name}"
@@ -286,24 +297,26 @@ class Series:
                 await self._vault.delete([key])
             return False
 
-        sealed = await in_thread(partial(self._proven, version.key, await get(version.key)))
+        stored = await get(version.key)
         await create_empty(to)
         if version.key.endswith(".whole"):
-            return await in_thread(partial(_write_whole, to, sealed))
-        if (parts := await in_thread(partial(_decode_parts, sealed))) is None:
+            return await in_thread(lambda: _write_whole(to, self._proven(version.key, stored)))
+        if (parts := await in_thread(lambda: _decode_parts(self._proven(version.key, stored)))) is None:
             return False
         return await _all(receive, await in_thread(partial(_write_known, to, parts, origin)), at_once)
+
+    async def _download(self, downloads: asyncio.Semaphore, key: str) -> bytes | None:
+        async with downloads:
+            stored = await self._vault.get(key)
+        self.read_bytes += len(stored or b"")
+        return stored
 
     async def read_deltas(self, version: Version, to: Path, downloads: asyncio.Semaphore) -> Version | None:
         """After `read`. Gives the version that `to` then has: an earlier one, if a delta is not sound."""
         if not version.deltas:
             return version
 
-        async def get(key: str) -> bytes | None:
-            async with downloads:
-                stored = await self._vault.get(key)
-            self.read_bytes += len(stored or b"")
-            return stored
+        get = partial(self._download, downloads)
 
         def apply(stored: list[bytes | None]) -> Version | None:
             reached = Version(_step(version.key), version.key, True)
@@ -317,9 +330,9 @@ class Series:
 
         return await in_thread(partial(apply, await asyncio.gather(*map(get, version.deltas))))
 
-    async def clean(self) -> None:
+    async def clean(self, listing: Sequence[Entry] = ()) -> None:
         """Keeps the newest complete versions, and uploads that would be among them when they finish."""
-        entries = await self._vault.list(self._folder)
+        entries = listing or await self.listing()
         versions = _versions(entries)
         complete = [version for version in versions if version.complete][:KEPT_VERSIONS]
         oldest_step = min(_step(each.key) for each in complete) if len(complete) == KEPT_VERSIONS else -1

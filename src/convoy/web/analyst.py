@@ -30,6 +30,9 @@ class _ErrandClient(Client):
     def __init__(self, session: Session) -> None:
         self.session = session  # type: ignore[assignment]
 
+    def _offer_own(self, model: str) -> None:
+        """A broker's machine hosts nothing."""
+
 
 def _route(api: Api, client: Client, visit: Visit) -> Response:
     if visit.path == "/v1/openapi.json":

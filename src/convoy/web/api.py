@@ -85,7 +85,7 @@ class Api:
         document: Any
         match path:
             case "/api/batches":
-                document = client.session.ask(GetBatches(pilots=False), Batches).batches
+                document = client.session.ask(GetBatches(), Batches).batches
             case "/api/night":
                 document = self._nights.night(client, read_query(query, _Target).id)
             case "/api/load":
@@ -128,7 +128,8 @@ class Api:
             conditions = Conditions.of(client.hosts(), Models([], {}) if measured else client.models())
             others = rivals(status, lambda batch: self._nights.statuses(client, batch))
             outlook = forecast([self._job(client, status)], [status], conditions, others=others).runs[0]
-        return {"now": time.time(), "status": status, "forecast": outlook, "warned": warned(status.warnings)}
+        remarks = {"warned": warned(status.warnings), "pause": status.pause}
+        return {"now": time.time(), "status": status, "forecast": outlook, **remarks}
 
     def _verdict(self, client: Client, status: RunStatus) -> dict[str, object]:
         (report,) = self._verdicts.report(client, [status]).runs

@@ -4,6 +4,7 @@ import os
 import tempfile
 import threading
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import quote
@@ -37,7 +38,9 @@ def of_file(format: str, write: Callable[[Path], T], stem: Callable[[T], str]) -
     return Response(200, b"", "application/octet-stream", headers, file=path), written
 
 
-def of_result(result: "Result", format: str, most_bytes: int) -> tuple[Response, Written]:
+def of_result(
+    result: "Result", format: str, most_bytes: int, units: bool = False
+) -> tuple[Response, Written]:
     """`most_bytes` counts the values, before they are formatted."""
     cells = 1 + sum(column.variable.cells for column in result.columns)
     if len(result.steps) > (most_rows := most_bytes // (cells * CELL_BYTES)):
@@ -49,6 +52,7 @@ def of_result(result: "Result", format: str, most_bytes: int) -> tuple[Response,
     if not turn.acquire(timeout=_TURN_S):
         raise Unavailable("this broker is busy with other downloads; try again, or ask another")
     try:
-        return of_file(format, result.write, lambda each: stem_of(each.name) + ".partial" * each.partial)
+        write = partial(result.write, units=units)
+        return of_file(format, write, lambda each: stem_of(each.name) + ".partial" * each.partial)
     finally:
         turn.release()

@@ -34,7 +34,7 @@ class Tally:
         self._uncounted = dict.fromkeys(ids)
         self._place = 0  # among those, where the search for ended runs goes on...
         self._goal = 0  # ...until so many are counted
-        self._doubted: dict[str, Verdict] = {}  # how those are counted whose judging gave an error
+        self._provisional: dict[str, Verdict] = {}  # how those are counted whose judging gave an error
         self._lock = threading.Lock()
 
     @property
@@ -67,8 +67,8 @@ class Tally:
         """Searches until it has counted as many runs as have `ended`. They may lie anywhere in the batch."""
         with self._lock:
             until_s = time.monotonic() + _LOOK_S
-            if doubted := list(itertools.islice(self._doubted, _RETRIED_RUNS)):
-                self._judge(client, _ended(client, doubted))
+            if retried := list(itertools.islice(self._provisional, _RETRIED_RUNS)):
+                self._judge(client, _ended(client, retried))
             if not self._place:
                 self._goal = ended
             while self.verdicts.total() < self._goal and self._place < len(self._uncounted):
@@ -81,18 +81,18 @@ class Tally:
                 self._place = 0
 
     def _judge(self, client: Client, ended: Sequence[RunStatus]) -> dict[str, RunReport]:
-        """Counts their verdicts, in place of any doubted ones. If it raises, it counts none."""
+        """Counts their verdicts, in place of any provisional ones. If it raises, it counts none."""
         with_rows = [run for run in ended if run.served_step is not None and run.served_step >= 0]
         judgements = client.judge(with_rows, brief=True)
         judged = {each.id: each for each in assemble(with_rows, judgements.get).runs}
         for run in ended:
             report = judged.get(run.id)
-            if earlier := self._doubted.pop(run.id, None):
+            if earlier := self._provisional.pop(run.id, None):
                 self.verdicts[earlier] -= 1
             self.verdicts[report.verdict if report else "did not finish"] += 1
             self.unchecked += bool(report and report.is_unchecked)
             if report and judgements[run.id].error and not judgements[run.id].refused:
-                self._doubted[run.id] = report.verdict
+                self._provisional[run.id] = report.verdict
         return judged
 
     def _count(self, client: Client, ended: Sequence[RunStatus]) -> None:

@@ -54,6 +54,8 @@ class Row(Struct, omit_defaults=True):
     cancelled_by: str | None = None
     cancelled_at: float | None = None
     warned: str = ""
+    is_coupled: bool = False  # within a band, and so not exact
+    is_paused: bool = False
 
 
 class Rebuild(Struct):
@@ -204,6 +206,7 @@ def _slim(run: RunStatus) -> tuple[RunStatus, float | None]:
     units = {each.unit: run.units[each.unit] for each in (*run.recoveries, *run.moves)}
     gain = min((loop.steps_per_round_trip for loop in run.loops), default=None)
     notes = run.notes[:1] if run.state == "queued" else [UNSETTLED] * run.began_unsettled
+    notes = [run.pause] if run.pause else notes
     return msgspec.structs.replace(run, units=units, loops=[], notes=notes), gain or None
 
 
@@ -236,6 +239,8 @@ def _row(run: RunStatus, gain: float | None, left_s: float | None, now: float) -
         cancelled_by=run.cancelled_by,
         cancelled_at=run.cancelled_at,
         warned=warned(run.warnings),
+        is_coupled=bool(run.coupling),
+        is_paused=bool(run.pause),
     )
 
 

@@ -62,7 +62,9 @@ def signals(plan: Plan) -> list[Signal]:
         for cell, index in enumerate(indices, column.cell):
             name = f"{column.name}[{','.join(map(str, index))}]" if index else column.name
             found.append(Signal(name, column.name, variable.type, cell, *about))
-    unkept = {name for check in plan.rules.checks.values() for name in (check.signal, check.minus)}
+    unkept = {name for check in plan.rules.checks.values() for name in check.signals()}
+    limited = (each for each in plan.rules.figures.values() if (each.min, each.max) != (None, None))
+    unkept |= {name for figure in limited for name in figure.signals()}
     unkept -= {column.name for column in plan.columns}
     found += [
         Signal(column.name, None, column.variable.type, column.cell, column.variable.unit)

@@ -90,7 +90,7 @@ class Verdicts:
     def sheet(self, client: Client, runs: Sequence[RunStatus], tally: Tally | None = None) -> Sheet:
         """A large batch's counts are its `tally`'s."""
         report = self.report(client, runs)
-        worst = [column for column in report_columns.checks(report.runs) if column.name.endswith(".worst")]
+        worst = report_columns.worst(report.runs)
         all_figures = [*report_columns.figures(report.runs), *worst]
         all_parameters = report_columns.parameters(report.runs) if len(runs) > 1 else []
         most = max(_SHOWN_VALUES // max(len(runs), 1), _LEAST_COLUMNS)

@@ -48,6 +48,9 @@ class Wiring:
     def matching(self, first: int, count: int, block: bytes | memoryview, /) -> int:
         """How many of the block's leading rows equal what `gather` would give, in the cells that are used."""
 
+def digest(first_step: int, count: int, inputs: bytes, /) -> int:
+    """Names the input rows that a block of steps consumed. Those of its parts add up to it, modulo 2**64."""
+
 def shuffle(count: int, cells: int, rows: bytes, with_beats: bool = False, /) -> bytes:
     """`with_beats`, columns leave out rows that repeat at a regular beat, and each is one code longer."""
 

@@ -490,14 +490,13 @@ def test_waiting_runs_reserve_no_room_on_a_full_disk_in_place_of_the_others():  
     assert cluster.submit(cases(40, 10_000))
 
 
-@open_bug("bug 2343: each ended log has a head in memory")
-def test_a_broker_keeps_fewer_logs_in_memory_than_it_has_ended_runs():
+def test_a_broker_keeps_no_ended_run_in_memory():  # bug 2343
     cluster = Cluster()
     cluster.finish(runs := cluster.submit(cases(30)))
     cluster.run(10)
     reboot(cluster, ["b1"])
     cluster.run(10)
-    assert len(cluster["b1"].logs._state.replicas) < len(runs)
+    assert cluster["b1"].logs.awake() == [DIRECTORY] and cluster["b1"].runs() >= {*runs}
 
 
 def test_a_suppliers_full_hosts_hold_up_only_those_runs_of_a_batch_that_use_it():  # bug 3227
@@ -553,3 +552,18 @@ def test_stalled_runs_under_way_do_not_pass_another_suppliers_seat_between_them(
     cut(cluster, ["birch-1"], False)
     cluster.finish(begun)
     assert [cluster.rows(run) for run in begun] == [toys.lockstep(cases(1, 2000)[0])] * 2
+
+
+def test_a_reboot_of_all_reads_only_the_ended_logs_that_receipts_name(monkeypatch):  # bug 2343
+    monkeypatch.setattr("convoy.broker.restore.receipts._RUNS", 1)
+    monkeypatch.setattr("convoy.broker.restore.receipts._OTHER_RUNS", 1)
+    monkeypatch.setattr("convoy.log.scrub.Scrub.poll", lambda scrub: None)
+    cluster, read = Cluster(), []
+    cluster.finish(cluster.submit(cases(30)))
+    cluster.run(15)
+    for machine in cluster.machines.values():
+        machine.disk.head = lambda log, head=machine.disk.head: read.append(log) or head(log)
+    reboot(cluster, list(cluster.machines))
+    cluster.run(70)
+    assert cluster.finish(cluster.submit([ring()]))[0].state == "finished"
+    assert len(set(read)) <= len(cluster.machines)

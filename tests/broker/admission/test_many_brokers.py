@@ -41,9 +41,10 @@ def test_four_times_the_hosts_add_only_their_heartbeats():
 def test_a_broker_with_many_runs_does_less_for_each_and_still_mends_a_lost_link_at_once(
     monkeypatch, request, has_early_copies
 ):
-    def lines(many_runs):
+    def lines(many_runs, loan_s=0.0):
         """Of the same stretch of the same runs."""
-        monkeypatch.setattr("convoy.master.masters._MANY_RUNS", many_runs)
+        monkeypatch.setattr("convoy.master.surroundings._MANY_RUNS", many_runs)
+        monkeypatch.setattr("convoy.master.surroundings._LOAN_S_A_RUN", loan_s)
         cluster = counted.Cluster(3, 4)
         cluster.run(3)
         cluster.submit([replace(toys.ring(SUPPLIERS, 100), name=f"case {n}") for n in range(30)])
@@ -52,18 +53,19 @@ def test_a_broker_with_many_runs_does_less_for_each_and_still_mends_a_lost_link_
 
     if not has_early_copies:
         request.getfixturevalue("one_copy_at_a_time")
-    (_, usual), (cluster, fewer) = lines(11), lines(10)
-    assert 0.95 * usual > fewer
-    host = cluster.hosts["ash-1"]
-    host.hang_up()
-    cluster.until(lambda: host.links)
-    cluster.run(0.2 + host.round_trip_s)
-    assert host.agent.copies and all(copy.master for copy in host.agent.copies.values())
+    (_, usual), (many, fewer), (lending, fewest) = lines(11), lines(10), lines(10, loan_s=1.0)
+    assert 0.95 * usual > fewer > fewest
+    for cluster in many, lending:
+        host = cluster.hosts["ash-1"]
+        host.hang_up()
+        cluster.until(lambda host=host: host.links)
+        cluster.run(0.2 + host.round_trip_s)
+        assert host.agent.copies and all(copy.master for copy in host.agent.copies.values())
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_runs_that_are_seldom_reviewed_survive_every_fault(seed, monkeypatch):
-    monkeypatch.setattr("convoy.master.masters._MANY_RUNS", 0)
+    monkeypatch.setattr("convoy.master.surroundings._MANY_RUNS", 0)
     Story(seed).run()
 
 

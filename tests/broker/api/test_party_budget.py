@@ -147,6 +147,7 @@ def test_hosts_messages_beyond_the_budget_are_taken_at_once_and_in_order(monkeyp
         handler.broker.held.inherited_steps = {}
         handler.takeover_priority.holding = True
         link = Mock(closed=False, parcel_bytes=30 * KIB, parcel_messages=1)
+        link.peer.name = "ash-1"
         for number in range(10):
             handler.received(link, Reading(str(number), b"", False))
         assert taken == list("0123456")
@@ -172,6 +173,7 @@ def test_hosts_messages_of_tiny_values_keep_to_the_budget(monkeypatch):
         handler = links.HostLinks()
         handler.broker = Mock(from_host=lambda *_: None)
         link = Mock(closed=False, parcel_bytes=len(data), parcel_messages=1)
+        link.peer.name = "ash-1"
         tracemalloc.start()
         try:
             for _ in range(50):

@@ -21,13 +21,15 @@ from support.restores import cut, reboot
 from convoy.broker.archive import contents, pruning
 from convoy.broker.archive.settings import Place
 from convoy.broker.archive.shelf import Shelf
-from convoy.broker.directory.entries import Deleted
+from convoy.broker.directory.entries import Deleted, Retention, Vouched
+from convoy.broker.directory.state import Directory
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.verdicts import Judgement
 from convoy.wire.trust.identity import Identity
 
 ROWS = toys.lockstep(ring())
+SOON = 60 / DAY_S
 
 
 def test_a_deleted_batch_is_unreadable_at_once_gets_a_tombstone_and_goes_only_by_a_prune():
@@ -291,8 +293,54 @@ def test_a_keep_that_has_ended_stops_no_prune_and_no_deletion_in_a_recovery(lift
     assert not Recovered(cluster, []).status() and cluster.prune()[0].deleted == [batch]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 4246: a change of the retention leaves no mark in the archive")
-def test_brokers_that_have_forgotten_only_a_longer_retention_prune_nothing():
-    cluster, run = put_back_in_time(lambda real, _: real.demand(admin.SetRetention(365), who=OPERATOR))
+def lengthen(cluster, _):
+    cluster.demand(admin.SetRetention(365), who=OPERATOR)
+
+
+def test_brokers_that_have_forgotten_only_a_longer_retention_prune_nothing():  # bug 4246
+    cluster, run = put_back_in_time(lengthen)
     cluster.prune()
     assert all(has_traces(store, run) for store in cluster.stores)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [admin.SetRetention(365), admin.SetRetention(None), admin.SetRetention(1, 2 * SOON), "keep"],
+    ids=["longer", "off", "rows", "keep"],
+)
+@pytest.mark.parametrize("periods", [(SOON, None), (1, SOON)], ids=["batch", "rows"])
+@pytest.mark.parametrize("has_stores", [True, False])
+def test_what_expired_by_an_old_setting_outlasts_making_the_change_again(change, periods, has_stores):
+    def make(cluster):
+        cluster.ask(rq.Keep(batch)) if change == "keep" else cluster.demand(change, who=OPERATOR)
+        cluster.run(2)
+
+    real = ArchivingCluster()
+    batch = batch_of(runs := archived(real, [ring()]))
+    real.demand(admin.SetRetention(*periods), who=OPERATOR)
+    earlier = real.clone()
+    make(real)
+    judge_by_the_files(earlier)
+    earlier.until(lambda: tombstones(earlier), 400)
+    make(earlier)
+    assert earlier.prune()[0].unknown
+    assert Recovered(earlier, backups(earlier) if has_stores else []).rows(runs[0]) == ROWS
+
+
+def test_a_vouching_that_suspends_the_retention_leaves_a_mark():
+    directory = Directory({})
+    for index, entry in enumerate([Retention(30), Retention(30), Vouched(2)], 1):
+        directory.apply(index, entry)
+    assert len(directory.keep_marks.all) == 2
+
+
+@pytest.mark.parametrize("has_stores", [True, False])
+def test_what_expired_and_was_pruned_stays_gone_under_a_later_retention(has_stores):
+    cluster = ArchivingCluster()
+    batch, stores = batch_of(archived(cluster, [ring()])), backups(cluster) if has_stores else []
+    cluster.demand(admin.SetRetention(1 / DAY_S), who=OPERATOR)
+    cluster.until(cluster.shelves()[0].tombstones, 200)
+    lengthen(cluster, batch)
+    cluster.run(2)
+    assert cluster.prune()[0].deleted == [batch]
+    assert not (new := Recovered(cluster, stores)).status() and not new.report.lost

@@ -279,8 +279,13 @@ def recover(ash, *hosts):
     ash.restore([])
     ash.down = set(ash.hosts.values())
     for host in hosts:
-        ash.down.remove(host)
-        ash.settle(host.start())
+        move(ash, host)
+
+
+def move(ash, host):
+    host.cluster += " recovered"
+    ash.down.remove(host)
+    ash.settle(host.start())
 
 
 @pytest.mark.parametrize("order", [1, -1])
@@ -306,9 +311,8 @@ def test_a_closed_build_stays_closed_after_a_recovery(ash, order, other):  # bug
     assert two.serves() == "ab"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 4247: a host brings only its own closings")
 @pytest.mark.parametrize("closer", ["has not moved yet", "has dropped the build"])
-def test_a_host_brings_the_closings_that_it_has_heard_to_a_recovered_cluster(ash, closer):  # bug 842
+def test_a_host_brings_the_closings_that_it_has_heard_to_a_recovered_cluster(ash, closer):  # bug 4247
     one, two = ash.hosts.values()
     for act, argument in (one.edit, "a"), (one.install, "2"), (one.edit, "ab"):
         ash.settle(act(argument))
@@ -317,4 +321,50 @@ def test_a_host_brings_the_closings_that_it_has_heard_to_a_recovered_cluster(ash
         ash.settle(one.start())
     assert two.serves() == "a"
     recover(ash, *[one] * (closer == "has dropped the build"), two)
+    assert two.serves() == "a"
+
+
+@pytest.mark.parametrize("lifted_by", ["an edit", "reopen"])
+def test_a_host_that_moves_late_brings_back_no_closing_that_was_lifted(ash, lifted_by):
+    one, two, three = *ash.hosts.values(), ash.add("ash-3")
+    ash.settle(one.edit("a"))
+    recover(ash, two, *[one] * (lifted_by == "an edit"))
+    assert two.serves() == "a"
+    ash.settle(one.edit("ab") if lifted_by == "an edit" else two.reopen())
+    move(ash, three)
+    assert two.serves() == three.serves() == "ab"
+
+
+def test_a_closing_that_a_host_brings_holds_before_it_is_saved_and_through_a_second_move(ash):
+    one, two = ash.hosts.values()
+    ash.settle(one.edit("a"))
+    recover(ash)
+    three = ash.add("ash-3")
+    two.cluster = "second"
+    ash.down.remove(two)
+    two.start()
+    assert two.serves() == "a"
+    ash.settle(saves=False)
+    assert two.serves() == three.serves() == "a"
+    recover(ash, two)
+    assert ash.open("1") == two.serves() == "a"
+
+
+def test_a_host_remembers_a_closing_that_a_lagging_broker_lacks(ash):
+    one, two = ash.hosts.values()
+    lagging = ash.catalogue.statements.greet("ash", two.name)
+    ash.settle(one.edit("a"))
+    two.start()
+    two.watcher.hear("b2", lagging, ["b2"])
+    two.store()
+    recover(ash, two)
+    assert two.serves() == "a"
+
+
+def test_no_inherited_closing_is_forgotten_before_its_builds_host_has_moved(ash, monkeypatch):
+    one, two = ash.hosts.values()
+    ash.settle(one.edit("a"), one.install("2"), one.edit("ab"))
+    del one.disk["shelf"]["toy/1"]
+    monkeypatch.setattr(closings, "_UNHELD_SUBJECTS", 0)
+    recover(ash, one, two)
     assert two.serves() == "a"

@@ -1,18 +1,21 @@
 """A simulated cluster is recovered from its archives, with or without its brokers' disks."""
 
+from contextlib import suppress
+
 import pytest
 from msgspec import structs
 from sim import admission
 from sim.archive.world import ArchivingCluster, FakeStore
 from support import toys
 from support.archives import archived, await_archiving, damage, expire_rows
-from support.front import RIVAL, batch_of, ring
+from support.front import OPERATOR, RIVAL, batch_of, ring
 from support.recovery import Recovered, backups, with_table
 
 from convoy.broker.recover import recovery
 from convoy.broker.upkeep import sealing
 from convoy.errors import Refused
 from convoy.wire.formats.records import Kind
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.verdicts import Judgement
 
@@ -150,7 +153,7 @@ def test_a_batch_keeps_its_name(old, from_archive):
         assert [batch.name for batch in cluster.demand(rq.GetBatches()).batches] == ["nightly"]
 
 
-def test_an_early_batch_that_names_no_cluster_is_not_given_to_a_neighbour(old, monkeypatch):  # bug 4245
+def archived_before_indexes_named_a_cluster(old, monkeypatch):
     def unnamed(*arguments):
         return structs.replace(sealing.new_index(*arguments), cluster="")
 
@@ -158,12 +161,35 @@ def test_an_early_batch_that_names_no_cluster_is_not_given_to_a_neighbour(old, m
     runs, [store] = archived(old, SCENARIOS), old.stores
     early = f"cluster-{old.id}/{batch_of(runs)}/"
     store.objects = {key.replace(early, f"{batch_of(runs)}/"): data for key, data in store.objects.items()}
+    return runs
+
+
+def adopt(cluster):
+    answer = cluster.demand(admin.GetArchives(), who=OPERATOR)
+    return cluster.shelves()[0].inherit({*answer.batches} - {*answer.recovered})
+
+
+def test_a_trial_cannot_adopt_and_prune_an_early_batch_that_names_no_cluster(old, monkeypatch):  # bug 4248
+    runs = archived_before_indexes_named_a_cluster(old, monkeypatch)
+    trial, before = Recovered(old, backups(old)), old.stores[0].of(batch_of(runs))
+    trial.demand(rq.Delete(batch_of(runs)))
+    with suppress(OSError):
+        adopt(trial)
+    trial.prune()
+    assert old.stores[0].files() == {key: data for key, data in before.items() if "cluster-" not in key} != {}
+    assert has_the_rows(old, runs) and adopt(old) == 1
+
+
+def test_an_early_batch_that_names_no_cluster_is_not_given_to_a_neighbour(old, monkeypatch):  # bug 4245
+    runs = archived_before_indexes_named_a_cluster(old, monkeypatch)
     (neighbour := ArchivingCluster(archives=0, id="neighbour")).use(old.archives, init=True)
     new = Recovered(neighbour, backups(neighbour))
     assert not states(new) and new.report.lost == {recovery.UNCLAIMED: [batch_of(runs)]}
     assert has_the_rows(Recovered(old, backups(old)), runs)
     assert has_the_rows(Recovered(old, [], clusters=[old.id], mix=True), runs)
-    old.shelves()[0].inherit()
+    with pytest.raises(OSError, match="is of another cluster"):
+        adopt(neighbour)
+    adopt(old)
     assert has_the_rows(Recovered(old, [], clusters=[old.id]), runs)
 
 

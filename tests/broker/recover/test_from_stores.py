@@ -5,6 +5,7 @@ from msgspec import msgpack, structs
 from sim import admission
 from sim.archive.world import ArchivingCluster
 from support import toys
+from support.closings import recorded
 from support.front import CUSTOMER, OPERATOR, RIVAL, Host, batch_of, ring
 from support.recovery import Recovered, backups, with_table
 from support.restores import cut
@@ -15,6 +16,7 @@ from convoy.log.model import DIRECTORY, Head, OwnKind
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
+from convoy.wire.messages.access_policy import Statement, Terms, Undone
 
 
 @pytest.fixture
@@ -87,7 +89,7 @@ def test_the_new_cluster_outlives_a_broker_at_once(old):
     assert new.rows(done) == toys.lockstep(ring(30))
 
 
-def test_only_batches_cross_over(old):
+def test_no_key_or_setting_crosses_over(old):
     [kept], [other] = finished(old, 3), finished(old, 3)
     old.demand(rq.Keep(batch_of([kept])))
     old.demand(admin.Invite("0" * 64, "customer", "korvath", old.unix_s + 1000, 1), who=OPERATOR)
@@ -132,6 +134,28 @@ def test_records_that_are_not_known_to_be_saved_add_but_take_nothing_away(old):
     for log in DIRECTORY, run:
         change_head(backup, log, saved=lambda head: 1)
     assert Recovered(old, [backup]).rows(run) == toys.lockstep(ring(30))
+
+
+@pytest.mark.parametrize("opening", ["is saved", "is not known to be saved"])
+def test_a_suppliers_closings_cross_over_though_no_host_moves(old, opening):  # bug 4247
+    def state(revision, customers, build, undone=()):
+        terms = {"toy": Terms(tuple(customers))}
+        statement = Statement(revision, terms, files=(f"toy/{build}",), undone=undone, losses=0)
+        for name in old.machines:
+            old[name].broker.cluster.catalogue.statements.hear("ash", "ash-9", statement)
+        old.run(3)
+
+    state(1, "a", 1)
+    closed_at = old["b1"].broker.cluster.directory.version
+    state(2, "ab", 2, (Undone("toy", Terms(("a",)).digest, 1),))
+    state(3, "ab", 2)  # the disks learn from a later record what is saved
+    [backup] = backups(old, ["b1"])
+    if opening != "is saved":
+        change_head(backup, DIRECTORY, saved=lambda _: closed_at)
+    again = Recovered(new := Recovered(old, [backup]), backups(new))
+    for directory in (each["b1"].broker.cluster.directory for each in (new, again)):
+        assert recorded(directory, 1) == "a"
+        assert recorded(directory, 2) == ("ab" if opening == "is saved" else "a")
 
 
 def test_a_deletion_that_an_override_of_0_6_undid_is_void(old):

@@ -187,3 +187,18 @@ def test_the_successor_of_a_kept_run_is_kept():  # bug 4243
     cluster.demand(admin.SetRetention(0.0001), "b1", OPERATOR)
     cluster.run(60)
     assert cluster.rows(new) == toys.lockstep(ring(STEPS))
+
+
+def test_a_keeper_adds_nothing_to_a_log_until_others_hold_it_too(monkeypatch):  # bug 4501
+    cluster, run, survivor = with_a_run_on_the_lost()
+    lose(cluster)
+    logs, members = cluster[survivor].logs, []
+
+    def append(log, *record, append=logs.append):
+        members.append(len(logs.members(log)))
+        return append(log, *record)
+
+    monkeypatch.setattr(logs, "append", append)
+    give_up(cluster)
+    successor_of(cluster, run)
+    assert set(members) == {3}

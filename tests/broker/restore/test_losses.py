@@ -148,3 +148,19 @@ def test_a_master_that_is_cut_off_from_a_supplier_names_itself_and_hands_all_its
     assert before and blamed == {"b2"}
     for status in cluster.status(list(before)):
         assert status.master != "b2" and status.saved_step > before[status.id] + 20
+
+
+def test_a_supplier_that_has_just_died_is_not_taken_for_one_that_is_cut_off():  # bug 4340
+    cluster = Cluster()
+    host, blamed = cluster.hosts["ash-1"], set()
+    runs = cluster.submit([ring(2000)] * 6)
+    cluster.run(8)
+    host.agent.draining = True
+    cluster.run(2)
+    runs += cluster.submit([ring(2000)] * 6)
+    cluster.until(lambda: cluster.status(runs)[-1].waiting_for)
+    host.kill()
+    for _ in range(80):
+        blamed.update(name for status in cluster.status(runs) for name in status.waiting_for)
+        cluster.run(0.05)
+    assert blamed == {"ash"}

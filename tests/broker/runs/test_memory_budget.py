@@ -11,6 +11,7 @@ from convoy.broker import gc_schedule
 from convoy.broker.runs import memory_budget
 from convoy.broker.runs.memory_budget import Claim, MemoryBudget
 from convoy.broker.submit import resolving
+from convoy.log.model import DIRECTORY
 from convoy.master.copies.roster import Roster
 from convoy.master.opening import Opening
 from convoy.scenario.model.definition import Unit
@@ -162,6 +163,24 @@ def test_a_run_under_way_goes_from_a_full_heir_to_one_with_room(cluster):
         cluster.run(12)
     finish_within(cluster, runs, 3)
     assert cluster.rows(runs[0]) == toys.lockstep(ring(1500))
+
+
+@pytest.mark.parametrize("sites", ["", "abc"])
+def test_one_failed_link_leaves_no_run_waiting_though_every_broker_is_full(monkeypatch, sites):
+    monkeypatch.setattr(memory_budget, "BUDGET_BYTES", 2 * RUN_BYTES)
+    monkeypatch.setattr(resolving, "footprint_bytes", lambda *_: 2 * RUN_BYTES // 3)
+    cluster = Cluster(sites=sites)
+    runs = cluster.submit([ring(100_000)] * 9)
+    cluster.run(4)
+    master = cluster["b1"].logs.master(DIRECTORY)
+    parted, third = sorted(cluster.machines.keys() - {master})
+    cluster.network.cut([master], [parted])
+    cluster.run(15)
+    before = cluster.status(runs, third)
+    cluster.run(3)
+    assert all(a.saved_step < b.saved_step for a, b in zip(before, cluster.status(runs, third), strict=True))
+    cluster.demand(rq.Pause(batch_of(runs)), third)  # every broker still follows the directory
+    cluster.until(lambda: not any(cluster.masters().values()), 5)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 206: it waits for another run's end")

@@ -1,6 +1,7 @@
 """Any broker tells of any run, and only ever of what is saved."""
 
 import hashlib
+import math
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,25 @@ from convoy.broker.api import customers
 from convoy.wire.formats.blocks import unpack
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
+
+
+@pytest.mark.parametrize("at", ["b1", "b2", "b3", "b4", "b5"])
+def test_a_status_that_may_wait_comes_at_the_last_end_or_when_its_time_is_up(at):
+    cluster = Cluster(brokers=5)
+    runs, began_s = cluster.submit([ring(2), ring(12)]), cluster.now_s
+    statuses = cluster.demand(rq.GetStatus(runs, wait_s=math.inf), at).runs
+    assert [each.state for each in statuses] == ["finished", "running"] and cluster.now_s < began_s + 1.2
+    _, last = cluster.demand(rq.GetStatus(runs, wait_s=1.0), at).runs
+    assert last.state == "finished" and cluster.unix_s < last.ended_at + 0.1
+
+
+def test_a_lone_run_waits_for_no_tick_on_its_way_to_the_hosts(monkeypatch):
+    (cluster := Cluster()).run(5)
+    cluster.finish(cluster.submit([ring(1)]))
+    cluster.run(1)
+    monkeypatch.setattr("convoy.log.election.Elections.poll", lambda self: None)
+    monkeypatch.setattr("convoy.master.masters.Masters._admit", lambda self, wait_s: 0)
+    assert cluster.finish(cluster.submit([ring(1)]), 5)[0].state == "finished"
 
 
 def test_a_broker_that_holds_no_replica_answers_for_a_run_at_once():

@@ -116,6 +116,13 @@ def test_masters_are_even_and_replicas_are_on_different_machines():
         assert len({cluster.founders[name].machine for name in holders}) == len(holders) == 3
 
 
+def test_no_broker_leads_only_one_of_the_cases_that_a_sweep_takes_in_turn():
+    cluster, cases = Cluster(brokers=18), {}
+    for number, status in enumerate(cluster.status(cluster.submit([ring(1000)] * 72))):
+        cases.setdefault(status.master, set()).add(number % 2)
+    assert min(map(len, cases.values())) > 1
+
+
 def test_a_batch_must_fit_beside_what_is_promised_to_runs_under_way():
     cluster = Cluster()
     for machine in cluster.machines.values():
@@ -198,3 +205,23 @@ def test_two_batches_at_once_are_not_both_promised_the_same_room(free_batches, a
     refusals = [reply.value for reply in replies if isinstance(reply.value, rq.Failure)]
     assert len(cluster.status()) == accepted == 2 - len(refusals)
     assert all(each.refused and "do not fit" in each.text for each in refusals)
+
+
+@pytest.mark.parametrize(
+    ("free_batches", "gap_days", "retention_days", "nights"),
+    [(8, 0, None, 1), (8, 1, None, 4), (8, 1, 30, 4), (8, 1, 3, None), (20, 1, None, None)],
+)
+def test_a_submission_warns_of_the_nights_that_the_disks_have_left(
+    free_batches, gap_days, retention_days, nights
+):
+    cluster, scenario = Cluster(), ring(10_000_000)
+    size_bytes = cluster.demand(rq.Check(pack_scenarios([scenario]))).result_bytes
+    for machine in cluster.machines.values():
+        machine.free_bytes = int(free_batches * size_bytes)
+        machine.broker.cluster.directory.retention_days = retention_days
+    for _ in range(3):
+        cluster.unix_offset_s += gap_days * 86_400
+        cluster.run(8)
+        notes = cluster.demand(cluster.submission([scenario], scouts=False)).notes
+    warned = [note.split("full after ")[1].split()[0] for note in notes if "may be full" in note]
+    assert warned == [str(nights)] * (nights is not None)

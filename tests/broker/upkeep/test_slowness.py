@@ -6,6 +6,7 @@ import pytest
 from support import front
 from support.front import OPERATOR, Cluster, ring
 
+from convoy.log.model import DIRECTORY
 from convoy.wire.messages import requests as rq
 
 
@@ -77,3 +78,40 @@ def test_the_nearest_site_leads_new_loops_up_to_about_half_and_none_moves(delays
     assert before.count("b2") == pytest.approx(in_all, abs=2)
     cluster.run(10)
     assert masters(cluster, runs) == before
+
+
+def seconds_to_submit(cluster, at):
+    began_s = cluster.now_s
+    cluster.submit([ring()] * 6, at)
+    return cluster.now_s - began_s
+
+
+@pytest.mark.parametrize("leads_directory", [True, False])
+def test_one_slow_disk_costs_a_submission_nothing_and_is_forgiven(leads_directory):
+    cluster = Cluster()
+    cluster.submit([ring(10_000)] * 6)
+    cluster.run(5)
+    master = cluster["b1"].logs.master(DIRECTORY)
+    sick, sound, _ = sorted(cluster.machines, key=lambda name: (name == master) != leads_directory)
+    usual_s = max(seconds_to_submit(cluster, sound) for _ in range(3))
+    cluster[sick].disk.sync_s = 1.0
+    cluster.run(15)
+    assert slow(cluster) == [sick]
+    assert max(seconds_to_submit(cluster, sound) for _ in range(3)) < 2 * usual_s
+    assert "slower" in cluster.ask(rq.GetTicket(has_choice=True), sick).text
+    assert cluster.submit([ring()], sick)  # for a client that reaches no other
+    cluster[sick].disk.sync_s = 0.004
+    cluster.run(30)
+    assert not slow(cluster)
+
+
+@pytest.mark.parametrize("sick", [["b1", "b2"], ["b1", "b2", "b3"]])
+def test_no_broker_gives_way_to_disks_that_are_as_slow(sick):
+    cluster = Cluster()
+    cluster.submit([ring(10_000)] * 3)
+    cluster.run(5)
+    for name in sick:
+        cluster[name].disk.sync_s = 1.0
+    for _ in range(30):
+        cluster.run(1)
+        assert not any(each.broker.slowness.is_slow for each in cluster.machines.values())

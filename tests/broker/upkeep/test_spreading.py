@@ -1,11 +1,15 @@
 """A hand-over delays its run, so masters move only when that is likely to pay."""
 
 from functools import partial
+from random import Random
 
 import pytest
+from msgspec.structs import replace
+from support import banded
 from support.front import Cluster, ring
 
 from convoy.broker.upkeep import leader_balance
+from convoy.master.within import rounds
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.stepping import Reading
 
@@ -103,3 +107,29 @@ def test_a_run_keeps_its_master_while_its_models_start():
     for sent in slow:
         send(*sent)
     cluster.until(lambda: cluster.masters()["b2"] >= 2, 5)
+
+
+def test_a_coupled_run_keeps_its_master_until_a_span_has_just_begun(monkeypatch):
+    """A new master repeats the span's rounds, which on full hosts take a minute."""
+    monkeypatch.setattr(rounds, "_YOUNG_SPAN_S", 1.0)
+    cluster, is_held = Cluster(), []
+    for name, host in list(cluster.hosts.items()):
+        host.kill()
+        cluster.start_host(name, banded.with_floats(replace(host.interface, scouts=True)))
+    take, held = rounds.Rounds.take, []
+    monkeypatch.setattr(
+        rounds.Rounds, "take", lambda *answer: held.append(answer) if is_held else take(*answer)
+    )
+    cluster["b2"].kill()
+    cluster.run(5)
+    runs = cluster.submit([banded.smoothed(Random(0), ring(10_000), 16)] * 9, scouts=True)
+    cluster.until(lambda: all((status.saved_step or 0) >= 16 for status in cluster.status(runs)))
+    is_held.append(True)
+    cluster.run(2)
+    cluster["b2"].boot()
+    cluster.run(10)
+    assert cluster.masters()["b2"] == 0
+    is_held.clear()
+    for answer in held:
+        take(*answer)
+    cluster.until(lambda: cluster.masters()["b2"] >= 2, 20)

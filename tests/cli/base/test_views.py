@@ -6,7 +6,7 @@ from support.client import status_of
 from convoy.cli.base.progress import follow
 from convoy.cli.base.status_view import show_run, show_runs
 from convoy.client.base.wording import duration
-from convoy.wire.messages.status import LoopStatus, Recovery
+from convoy.wire.messages.status import LoopLimit, LoopStatus, ProofStop, Recovery
 
 
 def test_a_large_batch_shows_its_trouble_on_one_screen(capsys):
@@ -33,6 +33,14 @@ def test_one_run_shows_its_loops_and_recoveries(capsys):
         "148,000 150,000 1.9 s",
     ):
         assert fact in text
+
+
+def test_windows_and_last_bits_are_left_to_explain(capsys):
+    limit = LoopLimit("last bits", "a-co", ["a"], None, ProofStop("a.y", 0.5, "last bits"))
+    loop = LoopStatus(["a", "b"], {"a-co": 0.06}, 9.0, 640, 3.5, 2.0, 1_500_000, None, limit=limit)
+    show_run(run := status_of(units="ab", loops=[loop]))
+    text = capsys.readouterr().out
+    assert "window" not in text and "last bits" not in text and f"convoy explain {run.id}" in text
 
 
 @pytest.mark.parametrize("terminal", [False, True])

@@ -1,5 +1,6 @@
 """A command that is stopped, or finds the disk full, says so plainly and leaves no part of a file."""
 
+import re
 import resource
 import signal
 import subprocess
@@ -12,6 +13,11 @@ from support.checker import until
 from support.fleets import running
 
 CONVOY = [sys.executable, "-m", "convoy"]
+
+
+def without_progress(stderr):
+    """On a busy machine, the reference has time to say how far it has come."""
+    return re.sub(r"(?m)^\d\d:\d\d:\d\d (no rows yet|[\d,]+ of [\d,]+ rows)\n", "", stderr)
 
 
 @pytest.fixture
@@ -32,7 +38,8 @@ def test_a_signal_leaves_nothing_behind(endless, tmp_path, number):
         try:
             until(lambda: any(tmp_path.glob("out/*")))
             command.send_signal(number)
-            assert (command.communicate(timeout=120)[1], command.returncode) == (b"", 128 + number)
+            said = command.communicate(timeout=120)[1].decode()
+            assert (without_progress(said), command.returncode) == ("", 128 + number)
         finally:
             command.kill()
     assert not any(tmp_path.glob("out/*"))
@@ -52,7 +59,8 @@ def test_a_file_that_cannot_grow_leaves_nothing_behind(endless, tmp_path, format
 def test_output_to_a_full_disk_is_one_line(endless):
     with open("/dev/full", "w") as full:
         done = subprocess.run([*endless, "--to", "1"], stdout=full, stderr=subprocess.PIPE, text=True)
-    assert (done.returncode, done.stderr) == (1, "a file could not be written: No space left on device\n")
+    said = without_progress(done.stderr)
+    assert (done.returncode, said) == (1, "a file could not be written: No space left on device\n")
 
 
 def test_a_fleets_batch_is_written_as_one_table(tmp_path):

@@ -12,8 +12,6 @@ from support.waiting import until
 
 from convoy import Client
 from convoy.cli.customer import runs as commands
-from convoy.client.api.submitting import load_scenarios
-from convoy.client.tuning.pilots import Pilots
 from convoy.errors import Refused, Unavailable
 from convoy.web import api as web
 from convoy.wire.messages import requests
@@ -194,13 +192,6 @@ def test_previous_before_a_run_compares_that_run_alone(nights):  # bug 2901
     said = json.loads(done.stdout)
     assert [each["verdict"] for each in said["runs"]] == ["identical"]
     assert (done.returncode, said["before"], said["after"]) == (0, f"{old}-1", f"{new}-1")
-
-
-def test_last_is_never_a_pilot(nights):  # bug 2903
-    batch = night(nights, "tuned")
-    with Client(nights.dir / "profile.toml") as client, Pilots(client) as pilots:
-        pilots.start("exact", load_scenarios(nights.folder / "tuned.toml"))
-        assert client.run("last").batch == batch
 
 
 def test_wait_follows_the_other_runs_to_their_end_if_one_is_deleted(nights):  # bug 2902

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from support.client import status_of
 
 from convoy.client.api import following
+from convoy.client.link.own_host import OwnHost
 from convoy.wire.messages.requests import Statuses
 
 
@@ -14,7 +15,7 @@ class Batch(following.Following):
 
     def __init__(self):
         self.runs = {f"b-{n}": status_of(id=f"b-{n}", state="queued") for n in range(3000)}
-        self.now_s, self.sizes = 0.0, []
+        self.now_s, self.sizes, self.own_host = 0.0, [], OwnHost(None)
 
     def sleep(self, seconds):
         self.now_s += seconds

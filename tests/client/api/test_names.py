@@ -3,24 +3,14 @@
 import pytest
 from msgspec.structs import replace
 from support.front import CUSTOMER, RIVAL, Cluster, ring
+from support.simulated_client import SimulatedClient
 
 from convoy.broker.api import customers
-from convoy.client.api import Client
 from convoy.errors import Refused
 from convoy.wire.messages import requests as rq
 from convoy.wire.trust.identity import Identity
 
 COLLEAGUE = Identity("customer", CUSTOMER.company, "cleo")
-
-
-class SimulatedClient(Client):
-    def __init__(self, cluster, who=CUSTOMER):
-        self.session, self._cluster, self._who = self, cluster, who
-
-    def ask(self, request, *_, **__):
-        if isinstance(reply := self._cluster.ask(request, who=self._who), rq.Failure):
-            raise Refused(reply.text)
-        return reply
 
 
 def test_a_name_is_found_behind_more_runs_than_a_status_lists(monkeypatch):
@@ -38,3 +28,9 @@ def test_a_name_is_found_behind_more_runs_than_a_status_lists(monkeypatch):
         client.run("baseline")
     with pytest.raises(Refused, match='no run or batch with the id "baseline"'):
         SimulatedClient(cluster, RIVAL).run("baseline")
+
+
+def test_looking_for_a_name_that_no_run_has_fetches_no_status():  # bug 4841
+    cluster = Cluster()
+    cluster.submit([ring(1)] * 3)
+    assert cluster.demand(rq.GetStatus(brief=True, current=True, named="night")).runs == []

@@ -158,3 +158,11 @@ def test_changed_constants_files_and_parameters_show_their_values_and_units():
     assert gain == Change("parameter u.gain", "20.0 V", "30.0 V")
     assert ambient == Change("constant ambient", "20.0 degC", "30.0 degC")
     assert cycle.after.startswith("30.csv: speed: 2 values from 0 to 30, with a mean of 15, up to 9 s")
+
+
+def test_another_solver_is_named():
+    solved = result()
+    (group,) = solved.plan.groups
+    spec = replace(group.spec, units=tuple(replace(unit, solver=1) for unit in group.spec.units))
+    solved.plan = replace(solved.plan, groups=(replace(group, spec=spec),))
+    assert compared(result(), solved).changes == [Change("solver of u", None, "convoy 1")]

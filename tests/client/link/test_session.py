@@ -146,6 +146,18 @@ def test_many_cut_off_brokers_in_a_row_do_not_use_up_the_timeout(cluster, monkey
     assert cluster.client(timeout_s=1).status() == [status_of()]
 
 
+@pytest.mark.parametrize("has_quick_peer", [True, False])
+def test_a_slow_broker_is_asked_again_only_if_no_other_answers(cluster, monkeypatch, has_quick_peer):
+    def decline(broker, link, request):
+        return requests.Failure("slow", refused=False) if request.has_choice else requests.Statuses([])
+
+    monkeypatch.setattr("convoy.client.link.session._DIAL_STAGGER_S", 60)
+    monkeypatch.setattr("convoy.client.link.session._RETRY_S", 60 * has_quick_peer)
+    cluster.broker(decline)
+    cluster.broker(statuses(status_of())) if has_quick_peer else cluster.absent(silent=False)
+    assert cluster.client().status() == [status_of()] * has_quick_peer
+
+
 def test_a_void_ticket_is_replaced(cluster):
     replies = [requests.Void(), requests.Done("deleted")]
     broker = cluster.broker(lambda *_: replies.pop(0))
@@ -155,8 +167,11 @@ def test_a_void_ticket_is_replaced(cluster):
 
 def test_an_unanswered_change_is_not_called_undone(cluster):
     cluster.broker(lambda *_: requests.Failure("no majority", refused=False))
+    client = cluster.client()
+    client.request(requests.GetTicket())  # dialling must not use up the short timeout
+    client.session.timeout_s = 0.5
     with pytest.raises(Unavailable, match="may have taken effect"):
-        cluster.client(timeout_s=0.5).delete("b1")
+        client.delete("b1")
 
 
 def test_a_refusal_is_final(cluster):

@@ -2,6 +2,7 @@ import itertools
 import random
 
 import pytest
+from msgspec.structs import replace
 from support.client import status_of, wired_plan
 
 from convoy.client.progress.crowd import Crowded, ends_s
@@ -11,6 +12,7 @@ from convoy.client.progress.overview import overview, times_left_s
 from convoy.client.progress.pace import Conditions
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.scenario.model.schedule import Schedule, steps_per_lap
+from convoy.scenario.resolve.resolver import notes
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.requests import Models
 from convoy.wire.messages.status import HostStatus, LoopLimit, LoopStatus, ProofStop
@@ -244,5 +246,28 @@ def test_a_scouted_loop_is_explained_by_what_its_master_saw_and_not_by_its_farth
 
 def test_no_change_is_advised_whose_error_nobody_has_measured():
     run = forecast([job(scouts=False)], None, conditions()).runs[0]
-    assert (run.savings, run.may_gain_by_tuning) == ([], True)
-    assert not forecast([job([("a", "b")])], None, conditions()).runs[0].may_gain_by_tuning
+    assert (run.savings, run.may_gain_by_coupling) == ([], True)
+    assert not forecast([job([("a", "b")])], None, conditions()).runs[0].may_gain_by_coupling
+
+
+@pytest.mark.parametrize(("lacking", "is_advised"), [("a", False), ("feeder", False), ("reader", True)])
+def test_coupling_is_advised_only_where_it_would_be_accepted(lacking, is_advised):  # bug 4720
+    wires = [*STAR, ("feeder", "b"), ("b", "reader")]
+    run = forecast([job(wires, without_scouts=[lacking])], None, conditions()).runs[0]
+    assert run.may_gain_by_coupling == is_advised
+
+
+def test_a_loop_of_exporters_own_solvers_is_guessed_to_gain_little():  # bug 4840
+    plan = wired_plan(STAR, steps=180_000)
+    exported = replace(plan, stated=replace(plan.stated, integrable=("b",)))
+    run = forecast([Job("b1-0", "b1", "me", exported, 0.0)], None, conditions()).runs[0]
+    assert run.basis == "guess" and 180_000 / 5 * TRIPS_S["c-co"] < run.total_s < run.feared_s
+
+
+def test_nobody_is_told_to_switch_on_scouts_for_their_own_model():  # bug 4720
+    plan = wired_plan(STAR, without_scouts="b")
+    groups = tuple(each if each.scouts else replace(each, supplier="me@korvath") for each in plan.groups)
+    plan = replace(plan, groups=groups)
+    run = forecast([Job("b1-0", "b1", "me", plan, 0.0)], None, conditions()).runs[0]
+    for text in run.reason, notes(plan)[-1]:
+        assert text.endswith("a customer's own model never has any")

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 import struct
 import tracemalloc
 
@@ -9,12 +10,14 @@ import duckdb
 import mdfreader
 import numpy as np
 import pytest
+import scipy.io
 from asammdf import MDF
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.client import plan_of, result_of, variable
 
 from convoy.cli.customer.results import report_written
+from convoy.client.batches.batch_table import BatchTable
 from convoy.client.batches.folder import _manifest_text
 from convoy.client.results.result import Result
 from convoy.client.results.selection import Selection
@@ -124,13 +127,54 @@ def test_mdf_keeps_types_and_units(tmp_path, monkeypatch, batch_bytes):
     assert [path.name for path in tmp_path.iterdir()] == ["r.mf4"]
 
 
+@pytest.mark.parametrize("batch_bytes", [1, 1 << 20])
+def test_mat_keeps_types_shapes_and_units(tmp_path, monkeypatch, batch_bytes):
+    monkeypatch.setattr("convoy.client.results.result.BATCH_BYTES", batch_bytes)
+    monkeypatch.setattr("convoy.client.results.result.LEAST_BATCH_ROWS", 3)
+    written = every_type().write(tmp_path / "r.mat")
+    file = scipy.io.loadmat(tmp_path / "r.mat", mat_dtype=True)
+    assert json.loads(file["manifest"][0])["digest"] == written.digest
+    assert file["time"].tolist() == [[k * 0.1] for k in range(4)]
+    for each, values in EVERY_TYPE.items():
+        found = file[f"u_{each.name}"]
+        assert found.shape == (4, *(each.shape or (1,)))
+        if each.type in ("String", "Binary"):
+            read = ["".join(cell) if each.type == "String" else cell.tobytes() for cell in found.flat]
+            assert read == np.array(values, object).ravel().tolist()
+        else:
+            kind = {"Boolean": "bool", "Enumeration": "int64"}.get(each.type, each.type.lower())
+            assert found.dtype == kind and found.tobytes() == np.array(values, kind).tobytes()
+    assert (file["units"]["u_f32"].item()[0], file["names"]["u_f32"].item()[0]) == ("°C", "u.f32")
+
+
+def test_mat_names_are_distinct_identifiers(tmp_path):
+    names = ["a.b", "a_b", "a[b", "größe", "x" * 80 + "1", "x" * 80 + "2"]
+    result_of(list(map(variable, names)), [[*map(float, range(6))]], steps=1).write(tmp_path / "r.mat")
+    file = scipy.io.loadmat(tmp_path / "r.mat", simplify_cells=True)
+    assert [file[name] for name in file["names"]] == [0, *range(6)]
+    assert list(file["names"].values()) == ["time", *(f"u.{name}" for name in names)]
+    assert all(re.fullmatch(r"[A-Za-z][A-Za-z0-9_]{0,62}", name) for name in file["names"])
+
+
+def test_a_signal_that_no_mat_file_holds_is_refused_before_any_row_is_read(tmp_path):
+    with pytest.raises(Refused, match="time is over the 2 GiB"):
+        Result(plan_of([X], 1 << 28), None, 1 << 28, Selection()).write(tmp_path / "r.mat")
+
+
+def test_csv_has_units_on_request(tmp_path):
+    every_type().write(tmp_path / "r.csv", units=True)
+    assert list(read_csv(tmp_path / "r.csv"))[:4] == ["time [s]", "u.f64 [V]", "u.f32 [°C]", "u.i8"]
+    BatchTable([ramp(), every_type()]).write(tmp_path / "all.csv", units=True)
+    assert {"run", "time [s]", "u.x", "u.f64 [V]"} < read_csv(tmp_path / "all.csv").keys()
+
+
 def test_a_dataframe_keeps_types_and_units():
     frame = every_type().dataframe()
     assert frame["u.i64"].tolist() == EVERY_TYPE[variable("i64", "Int64")]
     assert frame.attrs["units"] == {"time": "s", "u.f64": "V", "u.f32": "°C"}
 
 
-@pytest.mark.parametrize("suffix", ["parquet", "csv", "mf4"])
+@pytest.mark.parametrize("suffix", ["parquet", "csv", "mf4", "mat"])
 def test_a_run_with_no_saved_row_and_an_empty_array_can_be_written(tmp_path, suffix):
     outputs = [*EVERY_TYPE, variable("none", shape=(0,))]
     written = result_of(outputs, [], steps=5).write(tmp_path / f"r.{suffix}")
@@ -193,7 +237,7 @@ def test_a_selection_that_makes_no_sense_is_refused(options):
         ramp(selection=Selection(**options))
 
 
-@pytest.mark.parametrize("suffix", ["parquet", "csv", "mf4"])
+@pytest.mark.parametrize("suffix", ["parquet", "csv", "mf4", "mat"])
 def test_a_write_that_fails_leaves_the_old_file_and_nothing_else(tmp_path, monkeypatch, suffix):
     def blocks(_):
         yield 0, 5, bytes(40)
@@ -231,7 +275,7 @@ def test_memory_does_not_grow_with_the_run(monkeypatch, every):
         tracemalloc.stop()
 
 
-@pytest.mark.parametrize("suffix", ["parquet", "csv", "mf4"])
+@pytest.mark.parametrize("suffix", ["parquet", "csv", "mf4", "mat"])
 def test_a_failed_run_that_has_all_its_rows_says_so_everywhere(tmp_path, suffix, capsys):
     blocks, warnings = [(0, 2, bytes(16))], {"u": Warnings(1, 1)}
     ending = {"state": "failed", "error": "<u> does not repeat itself", "warnings": warnings.copy}
@@ -252,5 +296,5 @@ def test_a_failed_run_that_has_all_its_rows_says_so_everywhere(tmp_path, suffix,
 def test_a_result_whose_rows_have_gone_says_so():  # bug 2401
     result = result_of([variable("x")], rows := [[float(k)] for k in range(9)])
     del rows[3:]
-    with pytest.raises(Unavailable, match="doubt"):
+    with pytest.raises(Unavailable, match="step 3 did not arrive; ask for the result again"):
         result.table()

@@ -147,6 +147,32 @@ def test_a_scout_goes_back_only_to_a_little_before_the_first_changed_input(bench
     group.close()
 
 
+def test_so_does_one_whose_model_writes_megabytes_in_each_step(bench, tmp_path):
+    step = "y = 0; for (int i = 0; i < 1 << 18; i++) y += cells[i] += u; usleep(8000);"
+    fmu = snippets.build(tmp_path / "m.fmu", "double cells[1 << 18];", step=step)
+    group, inputs = started(bench.group(unit(unpack(fmu, tmp_path / "m")))), [1.0] * 32
+    scouted(group, inputs)
+    inputs[20] = 5.0
+    answer = group.scout(pack(inputs), 32, 60)
+    assert floats(answer.signals) == take(group, inputs) and answer.steps < 32
+    group.close()
+
+
+def test_so_does_one_whose_model_has_leaked_more_than_its_checkpoints_hold(bench, tmp_path):
+    step = "y = cells[at += 512] = u; usleep(2000);"
+    fmu = snippets.build(tmp_path / "m.fmu", "double cells[1 << 17]; int at;", step=step)
+    group, steps = started(bench.group(unit(unpack(fmu, tmp_path / "m")))), []
+    for number in range(12):
+        inputs = [float(number)] * 16
+        group.scout(pack(inputs), 16, 60)
+        inputs[12] = -1.0
+        answer = group.scout(pack(inputs), 16, 60)
+        assert floats(answer.signals) == take(group, inputs)
+        steps.append(answer.steps)
+    assert min(steps[6:]) < 16
+    group.close()
+
+
 @pytest.mark.parametrize("quirk", ["plain", "global_gain", "random", "leaks", "allocates", "large"])
 def test_long_windows_that_change_anywhere_are_what_the_real_units_give(bench, quirk):
     group, rng = bench.lag(quirk), random.Random(quirk)
@@ -199,6 +225,23 @@ def test_a_hanging_scout_is_killed_and_its_rows_are_kept(bench, quirk):
     assert not psutil.pid_exists(pid)
 
 
+@pytest.mark.parametrize("quirk", ["hang", "spin"])
+def test_a_step_that_outlasts_a_windows_patience_is_the_models_own_hang(bench, quirk):
+    group = bench.lag(quirk, at_step=-1, limit=10.0)
+    scouted(group, INPUTS[:3])  # a scout that is late for lack of a core takes only one new step
+    began_s = time.monotonic()
+    answer = group.scout_window(window_of([*INPUTS[:3], 1e9, 0.0], 0.2, patience_s=0.5)._replace(pins=b""))
+    assert (answer.count, answer.failed) == (3, "hung") and time.monotonic() - began_s >= 0.7
+    group.close()
+
+
+def test_a_scout_that_was_stopped_from_outside_is_only_lost(bench):
+    scouted(group := bench.lag("plain"), INPUTS[:3])
+    os.kill(scout_pid(group), signal.SIGSTOP)
+    assert group.scout_window(window_of(INPUTS, 0.05, patience_s=3600)._replace(pins=b"")).failed == "lost"
+    group.close()
+
+
 def window_of(inputs, timeout_s=60, **fields):
     return Window(pack(inputs), len(inputs), timeout_s, bytes(4), bytes(4), **fields)
 
@@ -210,7 +253,7 @@ def answer_of(group):
 
 
 def test_real_steps_go_on_while_a_scout_waits_for_a_core_and_it_is_not_replaced(bench, monkeypatch):
-    monkeypatch.setattr(ScoutProcess, "is_kept_waiting", lambda process: True)
+    monkeypatch.setattr(ScoutProcess, "state", lambda process: "R")
     group = bench.lag("plain")
     scouted(group, INPUTS[:3])
     os.kill(pid := scout_pid(group), signal.SIGSTOP)
@@ -463,3 +506,15 @@ group.scout(pack([0, 0]), 2, 600)
         worker.kill()
     while scout.is_running() and scout.status() != psutil.STATUS_ZOMBIE:
         assert scout.cpu_times().user < 20
+
+
+@pytest.mark.usefixtures("either_way")
+def test_scouts_give_way_until_they_are_told_otherwise_and_give_the_same_rows(bench):
+    group = started(bench.group(unit(bench.model("plain"))))
+    rows = scouted(group, INPUTS)
+    for gives_way, is_new in (True, False), (True, True), (False, False):
+        group.let_scouts_give_way(gives_way)
+        if is_new:
+            group.end_scout()
+        assert scouted(group, INPUTS) == rows
+        assert os.sched_getscheduler(scout_pid(group)) == (os.SCHED_IDLE if gives_way else os.SCHED_BATCH)

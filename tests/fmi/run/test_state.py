@@ -30,9 +30,10 @@ def test_a_restored_group_goes_on_with_the_same_bits(bench, tmp_path, quirk, ver
 
     first, second = group(), group()
     take(first, INPUTS[:13])
+    first.trail = ("a", 0), ("b", 7)
     first.save(tmp_path / "state")
     second.restore(tmp_path / "state")
-    assert second.step == 13
+    assert (second.step, second.trail) == (13, first.trail)
     assert take(second, INPUTS) == take(first, INPUTS)
 
 

@@ -35,11 +35,11 @@ def contained(tmp_path):
     """Starts a group in a runner, from a model or from members."""
     groups = []
 
-    def make(*members, date=DATE, shift=0):
+    def make(*members, date=DATE, line=0):
         members = [each if isinstance(each, tuple) else unit(each) for each in members]
         spec = GroupSpec(STEP_S, tuple(each for _, each in members), 1, len(members))
         groups.append(
-            ContainedGroup(spec, [each for each, _ in members], tmp_path, care=Care(date=date), shift=shift)
+            ContainedGroup(spec, [each for each, _ in members], tmp_path, care=Care(date=date), line=line)
         )
         return started(groups[-1])
 

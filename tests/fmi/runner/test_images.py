@@ -227,6 +227,14 @@ def test_a_restored_instance_keeps_its_user_and_its_hosts_name(model, contained,
     assert take(restored, list(range(7))) == [4001] * 3 + [4002] * 3 + [17]
 
 
+def test_an_image_keeps_the_hosts_that_took_its_steps(model, contained, tmp_path):  # bug 4820
+    first = contained(built := model(step="y = 1;"))
+    first.trail = ("a", 0), ("b", 7)
+    first.save(tmp_path / "image")
+    (restored := contained(built)).restore(tmp_path / "image")
+    assert restored.trail == first.trail
+
+
 def test_a_runner_reads_characters_as_a_worker_does(model, contained, monkeypatch):  # bug 880
     monkeypatch.setenv("LC_ALL", "C.UTF-8")
     assert take(contained(model(step=r'y = (long)mbstowcs(0, "20 \xc2\xb0", 0);')), [0]) == [4]

@@ -143,3 +143,20 @@ def test_its_scout_and_its_image_have_its_heap(contained, tmp_path):
     assert take(group, sizes) == scouted
     group.restore(tmp_path / "image")
     assert take(group, sizes) == scouted
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "y = rand() + drand48();",
+        "y = fetestexcept(FE_OVERFLOW | FE_DIVBYZERO);",
+    ],
+)
+def test_a_neighbour_that_ignores_its_place_changes_no_row(contained, tmp_path, step):
+    overflows = "volatile double x = 1e300; volatile long double z = 0; x *= x, z = 1 / z;"
+    (tmp_path / "near").mkdir()
+    near = sharing(tmp_path / "near", step=overflows)
+    built = sharing(tmp_path, "#include <fenv.h>\n", step=step, link=["-lm"])
+    assert near.ignores_place and built.ignores_place == ("fetestexcept" in step)
+    among = take(contained(unit(near, "a"), unit(built), unit(near, "b")), [0] * 3)[1::3]
+    assert among == take(contained(unit(built)), [0] * 3)

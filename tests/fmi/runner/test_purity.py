@@ -198,3 +198,17 @@ def test_a_probe_says_why_a_contained_model_is_not_pure(model, step, problem):
     found = probe(model(step=step))
     assert found.purity_problem == problem
     assert found.images_problem is None
+
+
+IS_TRAPPED = """long result; /* by ARCH_GET_CPUID, with the mark that passes the guard */
+    register long mark __asm__("r9") = 0x5c0a0000;
+    __asm__ volatile("syscall" : "=a"(result) : "a"(158), "D"(0x1011), "r"(mark) : "rcx", "r11");
+    y = !result;"""
+
+
+@pytest.mark.parametrize("dormant", ["", CPUID, "sysconf(_SC_LEVEL1_DCACHE_SIZE);"])
+def test_only_a_model_that_may_use_cpuid_pays_for_its_trap(watched, tmp_path, dormant):
+    group = watched(f"if (u) {{ {dormant} }} {IS_TRAPPED}")
+    assert take(group, [0]) == [bool(dormant)]
+    group.save(tmp_path / "image"), group.restore(tmp_path / "image")
+    assert take(group, [0]) == [bool(dormant)] and group.purity_problem is None

@@ -1,7 +1,9 @@
 """A runner that starts from the image of a blank one is like one that loads libc itself."""
 
 import os
+import re
 import shutil
+from pathlib import Path
 
 import pytest
 from support.fmi import take
@@ -56,3 +58,11 @@ def test_so_is_an_updated_library(model, contained, fresh_starts, monkeypatch, t
     for starts in 1, 2:
         assert [take(contained(built), [8]) for _ in "12"] == [[2], [2]] and len(fresh_starts) == starts
         os.replace(shutil.copy(libm, folder / "draft"), libm)
+
+
+def test_they_share_the_code_that_they_have_edited(model, contained, fresh_starts):
+    *_, group = (contained(built) for built in [model()] * 2)
+    mappings = re.findall(
+        r" r-xp .*?Anonymous: +(\d+)", Path(f"/proc/{group.pid}/smaps").read_text(), re.DOTALL
+    )
+    assert set(mappings) == {"0"}

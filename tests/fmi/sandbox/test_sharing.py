@@ -7,7 +7,7 @@ from support import fmus, snippets
 
 from convoy.examples import build, catalogue
 from convoy.fmi.probe.describe import unpack
-from convoy.scenario.resolve import grouping
+from convoy.scenario.resolve.layout import grouping
 
 CORE = {"libcore.so": "double core(void) { return 1; }"}
 

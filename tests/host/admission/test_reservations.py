@@ -106,6 +106,31 @@ def test_neither_a_slow_start_nor_a_run_that_waits_elsewhere_holds_others_up_for
     assert host.review() == {"a": 16}
 
 
+@pytest.mark.parametrize("is_short_of_cpu", [False, True])
+def test_as_many_grants_as_were_just_loaded_may_be_on_their_round_trips(is_short_of_cpu):
+    (host := Host()).ask("a", 400)
+    for _ in range(3):
+        host.review()
+        granted = list(host.granted.values())
+        host.start(steps=False)
+        for each in granted:
+            host.places.starts.note_loaded(each)
+    host.places.tick(0.5, is_short_of_cpu)
+    assert host.review() == {"a": 8 if is_short_of_cpu else 8 + 24}
+    host.start(steps=False)
+    assert not host.review()
+
+
+def test_each_end_on_a_host_with_cpu_to_spare_makes_room_for_two_runs():
+    (host := Host()).ask("a", 400, one_of_many=True)
+    for _ in range(4):
+        for _ in range(host.fill()["a"]):
+            host.end_oldest()
+        host.fill()
+        host.places.tick(0.5, False)
+    assert host.fill()["a"] >= 8 * 2**4
+
+
 def test_starts_go_by_shares_while_several_wait():
     (host := Host(b=3.0)).ask("a", 100)
     host.ask("b", 100)

@@ -66,6 +66,24 @@ def test_two_copies_with_a_share_of_3_get_three_times_the_cpu_of_sixty(has_block
     assert all(each.got == list(range(len(each.got))) for each in few + many if not each.has_block)
 
 
+@pytest.mark.parametrize("recovery", ["catches up", "is ended", "takes long"])
+def test_sixty_copies_take_turns_while_a_run_waits_for_one_to_catch_up(recovery):
+    core = Core()
+    for _ in range(60):
+        Worker(core, "big", has_block=True)
+    core.run(2)
+    rebuilt = Worker(core, "big", has_block=True)
+    rebuilt.gate.begin_recovery()
+    core.run(2)
+    assert len(core.runnable) <= 3 and rebuilt in core.runnable and rebuilt.got == [0]
+    if recovery == "catches up":
+        rebuilt.gate.end_recovery()
+    elif recovery == "is ended":
+        rebuilt.gate.close()
+    core.run(9 if recovery == "takes long" else 1)
+    assert len(core.runnable) == 61
+
+
 @pytest.mark.parametrize("is_alone", [False, True])
 def test_nothing_is_held_once_the_host_has_cpu_or_one_account(is_alone):
     core = Core()

@@ -245,6 +245,7 @@ def test_qualify_offers_the_line_only_for_a_model_that_restores(convoy, tmp_path
         (tmp_path / f"{name}.fmu").write_bytes(data)
     status, text = convoy("qualify", str(tmp_path / "lag2.fmu"), "--steps", "100")
     assert status == 0 and 'exact_state = ["lag2"]' in text
+    assert ("recovers from images" in text) != ("recovers by replay" in text)  # bug 4613
     status, text = convoy("qualify", str(tmp_path / "bms.fmu"), "--steps", "100")
     assert status == 0 and "exact_state = " not in text and "replay" in text
     assert convoy("qualify", str(tmp_path / "missing.fmu"))[0] == 2

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from support.lab import ENDED, GAIN, U, Y, var
 
 from convoy.client.api import Client
+from convoy.fleet.fleet import Fleet
 from convoy.fmi.package.checksums import Damaged
 from convoy.fmi.package.model import Access
 from convoy.fmi.probe.describe import unpack
@@ -44,7 +45,10 @@ def await_other_platform(lab, before, seconds=15):
         time.sleep(0.2)
 
 
-def rerun_is_refused_or_alike(lab, run):
+def rerun_is_refused_or_alike(lab, run, before):
+    """Once the host offers its new platform. An earlier rerun waits minutes for the old one (bug 279)."""
+    await_other_platform(lab, before, seconds=90)
+    assert platforms(lab) != before
     done = lab.convoy("rerun", run, "--json")
     if done.returncode:
         assert "platform" in done.stderr
@@ -149,8 +153,7 @@ def test_a_library_that_is_installed_ahead_of_another_makes_a_new_platform(lab, 
     lab.fleet("kill", "s-1")
     lab.write("new", new).replace(lab.folder / folder / "libprops.so")
     lab.fleet("start", "s-1")
-    await_other_platform(lab, before)
-    rerun_is_refused_or_alike(lab, run)
+    rerun_is_refused_or_alike(lab, run, before)
 
 
 @pytest.mark.parametrize("needs", NEEDS)
@@ -164,8 +167,7 @@ def test_a_rerun_never_gets_other_bits_from_a_library_that_its_model_opens(lab, 
     assert lab.columns(run)["a.y"][-1] == 1
     before = platforms(lab)
     lab.write("new", new).replace(library)
-    await_other_platform(lab, before)
-    rerun_is_refused_or_alike(lab, run)
+    rerun_is_refused_or_alike(lab, run, before)
 
 
 def test_a_library_that_a_model_only_names_is_no_part_of_its_platform(lab, monkeypatch):
@@ -393,14 +395,19 @@ def two_platforms(lab, monkeypatch, new=""):
     return first
 
 
-def rerun_and_submit(lab, first):
-    return json.loads(lab.convoy("rerun", first, "--json").stdout)["runs"][0]["id"], lab.submit("run.toml")
+def pause_and_submit(lab, first):
+    """A rerun and a plain run. After 10 s of silence s-2's platform is current, so no command is used."""
+    fleet = Fleet(lab.dir)
+    fleet.wait_ready("s-2")
+    with Client(fleet.profile) as client:
+        runs = client.status(first)
+        fleet.pause("s-1")
+        return client.rerun(runs).runs[0].id, client.submit(lab.folder / "run.toml").runs[0].id
 
 
 def test_no_run_leaves_the_platform_of_a_host_that_is_only_silent(lab, monkeypatch):
     first = two_platforms(lab, monkeypatch)
-    lab.fleet("pause", "s-1")
-    rerun, plain = rerun_and_submit(lab, first)
+    rerun, plain = pause_and_submit(lab, first)
     time.sleep(12)  # for the host to count as away, and twice the time after which a run is pinned afresh
     lab.fleet("resume", "s-1")
     assert (lab.wait(rerun)["state"], lab.columns(plain)["a.y"][-1]) == ("finished", 1)
@@ -410,8 +417,7 @@ def test_no_run_leaves_the_platform_of_a_host_that_is_only_silent(lab, monkeypat
 def test_nor_that_of_a_host_that_is_still_taking_in_their_replaced_build(lab, monkeypatch):
     hold = lab.folder / "hold"
     first = two_platforms(lab, monkeypatch, new=f'while (!access("{hold}", F_OK)) usleep(10000);')
-    lab.fleet("pause", "s-1")
-    rerun, plain = rerun_and_submit(lab, first)
+    rerun, plain = pause_and_submit(lab, first)
     lab.fleet("kill", "s-1")
     lab.fmu("m", [Y], step="R[2] = 10;")
     shutil.rmtree(lab.dir / "nodes/s-1/data")

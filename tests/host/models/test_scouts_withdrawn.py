@@ -4,6 +4,7 @@ from msgspec.structs import replace
 from support import toys
 from support.lab import U, Y
 from support.stepping import World
+from support.waiting import audit_entries, until
 
 from convoy.host.models.offering import REACHES_OUT
 from convoy.scenario.model.interface import SCOUT_DIFFERS
@@ -56,4 +57,12 @@ def test_a_model_that_can_write_outside_meets_no_scouts_rows(lab):  # bug 24
         assert status["state"] == "finished"
         (loops[name],) = status["loops"]
     assert not loops["inside"]["scouts_off"]
-    assert REACHES_OUT in loops["outside"]["scouts_off"] and not loops["outside"]["scout_cpu_s"]
+    assert REACHES_OUT in loops["outside"]["scouts_off"]
+
+    def spent_s():
+        """By its own copies. Its neighbour's scout may answer once before the master hears the refusal."""
+        entries = audit_entries(lab.folder, "ended")
+        return [entry["scout_cpu_s"] for entry in entries if entry["models"] == ["outside"]]
+
+    until(lambda: len(spent_s()) >= 2)
+    assert not any(spent_s())

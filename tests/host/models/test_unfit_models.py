@@ -14,7 +14,7 @@ from convoy.fleet.fleet import Fleet
 from convoy.host.models import recheck
 from convoy.host.owner.config import Policy
 from convoy.scenario.model.definition import Unit
-from convoy.scenario.resolve.catalogue import Catalogue
+from convoy.scenario.resolve.inputs.catalogue import Catalogue
 from convoy.wire.messages import offers
 
 

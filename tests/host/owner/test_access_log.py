@@ -156,7 +156,7 @@ def test_a_kill_at_any_write_counts_each_copys_noted_cpu_once(tmp_path, monkeypa
     for number in range(12):
         running.add(f"c{number}")
         used |= {copy: used.get(copy, 0) + 1 for copy in running}
-        log.note_running({"copy": copy, "cpu_s": used[copy]} for copy in running)
+        log.note_running([log.running({"copy": copy, "cpu_s": used[copy]}) for copy in running])
         for copy in draw.sample(sorted(running), draw.randint(0, len(running))):
             day[0], used[copy] = draw.randint(1, 3), used[copy] + 1
             running.remove(copy)
@@ -179,7 +179,7 @@ def test_a_kill_at_any_write_counts_each_copys_noted_cpu_once(tmp_path, monkeypa
 def test_noting_cpu_does_not_make_the_folder_grow(config):
     log, sizes = access_log.AccessLog(config), []
     for cpu_s in range(10, 30):
-        log.note_running({"copy": f"c{number}", "cpu_s": cpu_s} for number in range(300))
+        log.note_running([log.running({"copy": f"c{number}", "cpu_s": cpu_s}) for number in range(300)])
         log.record("started")
         asyncio.run(log.written())
         sizes.append(sum(file.stat().st_size for file in config.audit.iterdir()))

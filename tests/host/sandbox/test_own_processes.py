@@ -6,7 +6,7 @@ import random
 
 import pytest
 from support.lab import GAIN, U, Y, var
-from support.waiting import find
+from support.waiting import find, restored_steps
 
 from convoy.fmi.sandbox import namespaces
 
@@ -168,19 +168,20 @@ def test_each_attempt_at_initialising_has_new_processes(lab):
     assert found["b.y"][-1] == 10 and found == lab.reference()
 
 
-def test_such_a_groups_snapshot_serves_only_its_second_copy(lab):
+@pytest.mark.parametrize("seats", ["defaults.seats = 8", ""], ids=["two copies", "one at a time"])
+def test_such_a_groups_snapshot_serves_only_its_second_copy(lab, seats):
     """It burns CPU until a snapshot is worth having, and then holds still until its host is killed."""
     gate, burning = lab.write("gate", ""), lab.write("burning", "")
     step = f"""{LAG} R[2] += 1e-12 * rand();
         if (t > 2 && !access("{burning}", F_OK)) for (volatile int i = 0; i < 3000000; i++) {{}}"""
     lab.fmu("m", [U, Y, GAIN], step=f'{step} while (t > 499 && !access("{gate}", F_OK)) usleep(9999);')
     lab.fmu("sharer", [U, Y, GAIN], step=LAG)
-    lab.up(more="exact_state = true\nrecovery_target_s = 0.1\ndefaults.images = false\ndefaults.seats = 8")
+    lab.up(more=f"exact_state = true\nrecovery_target_s = 0.1\ndefaults.images = false\n{seats}")
     wires = [("a.y", "b.u", "delay_steps = 7"), ("b.y", "c.u", "sample_steps = 3"), ("c.y", "a.u")]
     run = lab.submit(lab.scenario("run", pair("m") | {"c": "sharer"}, wires, step=0.01, stop=500))
     assert lab.wait(run, lambda _: any(find(lab.dir / "vaults", "snapshots/*/*.whole")))["state"] == "running"
     burning.unlink()
-    lab.wait(run, lambda status: status["saved_step"] > 40_000)
+    lab.wait(run, lambda status: status["saved_step" if seats else "computed_step"] > 40_000)
     lab.fleet("kill", "s-1")
     gate.unlink()
     lab.fleet("start", "s-1")
@@ -188,3 +189,4 @@ def test_such_a_groups_snapshot_serves_only_its_second_copy(lab):
     status = lab.status(run)
     assert {each["from_step"] > 0 and not each["stood_in"] for each in status["recoveries"]} == {False}
     assert "unfaithful" not in str(status["notes"])
+    assert restored_steps(lab.dir, run, "a") or not seats  # a lone instance replays twice: bug 4160

@@ -1,12 +1,14 @@
 """A contained model recovers from one though it cannot save its state, and others replay."""
 
-import json
+import os
 
+import psutil
 import pytest
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from support.lab import GAIN, U, Y, var
-from support.waiting import find, snapshots, until
+from support.waiting import audit_entries, find, restored_steps, snapshots, until
 
+from convoy.fleet.fleet import Fleet
 from convoy.fmi.runner import continuity
 
 SETTINGS = "scouts = true\nrecovery_target_s = 1\ndefaults.seats = 4"
@@ -39,6 +41,16 @@ def test_only_a_pure_image_gives_new_rows_once_both_copies_are_lost(lab, step): 
     first, second = lab.status(run)["recoveries"]
     for each in first, second:  # the new second copy may be the quicker, and then stands in
         assert each["stood_in"] or (each["from_step"] > 0) == each["is_pure"] == (step == PURE)
+    assert restored_steps(lab.dir, run, "a") and "unfaithful" not in str(lab.status(run)["notes"])
+
+
+def test_runners_that_no_run_waits_for_give_way_to_the_agent_and_to_replays(lab):
+    lab.fmu("m", [U, Y, PACE], step=PURE)
+    gate = lab.gate(100)
+    lab.up(more=SETTINGS.replace("true", "false"))
+    lab.wait(lab.submit(lab.scenario("run", {"a": "m"}, stop=100, more=gate.unit("a.pace"))), gate.reached)
+    family = psutil.Process(Fleet(lab.dir).status("s-1")[0].pids[0]).children(recursive=True)
+    assert [each.nice() for each in family if each.name() == "convoy-runner"] == [max(os.nice(0), 14)] * 2
 
 
 def test_a_model_that_reaches_outside_in_a_late_step_starts_again_confined(lab):
@@ -69,6 +81,7 @@ def test_a_model_that_reaches_outside_after_a_restore_has_no_snapshot_blamed(lab
     gate.release()
     status = lab.wait(run)
     assert status["state"] == "finished" and "unfaithful" not in str(status["notes"])
+    assert restored_steps(lab.dir, run, "a")
 
 
 def test_a_report_that_is_written_at_the_end_reaches_its_shared_path(lab):  # bug 1262
@@ -87,15 +100,11 @@ def test_a_host_that_starts_again_with_no_room_for_runners_does_without(lab):  #
     assert lab.run({"a": "m"}) == lab.reference()
 
 
-def test_a_late_use_of_an_address_fails_the_run_or_gives_the_references_rows(lab):  # bug 1644
-    lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t > 50) R[2] = (long)m;")
-    lab.up()
-    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=60))
-    assert lab.wait(run)["state"] == "failed" or lab.columns(run) == lab.reference()
+LATE_LOT = {"top": "#include <sys/random.h>", "step": "if (R[3] > 1 && t > 49.5) getrandom(&R[2], 4, 0);"}
 
 
-def test_a_late_use_of_an_address_is_found_though_a_hosts_file_says_compute_once(lab):  # bug 1644
-    lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t > 50) R[2] = (long)m;")
+def test_a_late_lot_is_found_though_a_hosts_file_says_compute_once(lab):  # bug 1644
+    lab.fmu("m", [Y, GAIN], **LATE_LOT)
     lab.up(more="defaults.compute_once = true\npolicy.m.compute_once = true")
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=60))
     assert "does not repeat itself" in lab.wait(run)["error"]
@@ -104,25 +113,16 @@ def test_a_late_use_of_an_address_is_found_though_a_hosts_file_says_compute_once
     assert [said.count("compute_once is ignored") for said in (logged, checked)] == [1, 1]
 
 
-def test_the_reference_names_a_unit_whose_late_rows_follow_addresses(lab):  # bug 1644
-    habits = {
-        "heap": "R[2] = (long)m;",
-        "stack": "int x; R[2] = (long)&x;",
-        "own_process": "R[2] = (long)m + !getpid();",
-    }
-    for name, habit in habits.items():
-        lab.fmu(name, [Y, GAIN], step=f"if (R[3] > 1 && t > 49.5) {{ {habit} }}")
-    for name in habits:
-        units = {"a": (name, "parameters = { gain = 2 }")}
-        rows = lab.run(units, step=1, stop=50)
-        lab.scenario("run", units, step=1, stop=60)
-        done = lab.convoy("reference", "run.toml", "-o", "right.csv")
-        assert done.returncode
-        assert "a failed at step 51: it does not repeat itself" in " ".join(
-            (done.stdout + done.stderr).split()
-        )
-        assert lab.reference("--to", "50")["a.y"] == rows["a.y"][:51]
-        assert len(lab.reference("--once")["a.y"]) == 61
+def test_the_reference_names_a_unit_that_draws_a_lot_late(lab):  # bug 1644
+    lab.fmu("m", [Y, GAIN], **LATE_LOT)
+    units = {"a": ("m", "parameters = { gain = 2 }")}
+    rows = lab.run(units, step=1, stop=50)
+    lab.scenario("run", units, step=1, stop=60)
+    done = lab.convoy("reference", "run.toml", "-o", "right.csv")
+    assert done.returncode
+    assert "a failed at step 51: it does not repeat itself" in " ".join((done.stdout + done.stderr).split())
+    assert lab.reference("--to", "50")["a.y"] == rows["a.y"][:51]
+    assert len(lab.reference("--once")["a.y"]) == 61
 
 
 STACK = "volatile double all[2000], *a = all + 500;"
@@ -170,22 +170,38 @@ def test_a_groups_sixteenth_unit_has_a_whole_stack(lab):  # bug 1931
     assert lab.run({f"u{n:02}": "plain" for n in range(15)} | {"u15": "deep"}, wires)["u15.y"][-1] == 1
 
 
-def test_a_contained_unit_whose_late_rows_follow_addresses_fails_its_run(lab):  # bug 1644
-    places = {"stack": "int x[1]", "globals": "static int x[1]", "heap": "void *x = m"}
-    for name, place in places.items():
-        lab.fmu(name, [Y, GAIN], step=f"{place}; if (R[3] > 1 && t > 50) R[2] = (long)x;")
+ADDRESSES = {
+    "stack": "int x; R[2] = (long)&x;",
+    "globals": "static int x; R[2] = (long)&x;",
+    "heap": "R[2] = (long)m;",
+    "bit": "R[2] = (long)m >> 12 & 1;",
+}
+OF_A_WHOLE_PROCESS = {
+    "libcs_heap": "R[2] = (long)m + !getpid();",
+    "mapping": "R[2] = (long)mmap(0, 8 << 20, 3, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);",
+}
+
+
+@pytest.mark.parametrize("habits", [ADDRESSES, ADDRESSES | OF_A_WHOLE_PROCESS], ids=["one runner", "several"])
+def test_late_rows_that_follow_a_contained_units_addresses_are_the_references(lab, habits):  # bug 4225
+    for name, habit in habits.items():
+        step = f"if (R[3] > 1 && t > 49.5) {{ {habit} }}"
+        lab.fmu(name, [U, Y, GAIN], top="#include <sys/mman.h>", step=step)
     lab.up(hosts=2)
-    files = [lab.scenario(name, {"a": (name, "parameters = { gain = 2 }")}, stop=60) for name in places]
+    names = list(habits)
+    wires = [(f"{one}.y", f"{other}.u") for one, other in zip(names, names[1:] + names[:1], strict=True)]
+    units = {name: (name, "parameters = { gain = 2 }") for name in names}
+    rows = lab.run(units, wires, step=1, stop=60)
+    assert all(rows[f"{name}.y"][-1] > 1 << 32 for name in names if name != "bit")
+    assert rows == lab.reference() == lab.run(units, wires, step=1, stop=60)
+
+
+def test_an_open_unit_whose_rows_follow_only_the_page_of_its_heap_fails_every_run(lab):  # bug 4225
+    lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t > 50) R[2] = ((long)m >> 12) % 8;")
+    lab.up(more="defaults.images = false")
+    files = [lab.scenario(f"run{n}", {"a": ("m", "parameters = { gain = 2 }")}, stop=60) for n in range(4)]
     for run in [*map(lab.submit, files)]:
         assert "does not repeat itself" in (lab.wait(run)["error"] or "")
-
-
-@pytest.mark.parametrize("images", ["true", "false"])
-def test_so_does_one_whose_rows_follow_only_the_page_of_its_heap(lab, images):  # bug 4225
-    lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t > 50) R[2] = ((long)m >> 12) % 512;")
-    lab.up(more=f"defaults.images = {images}")
-    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=60))
-    assert "does not repeat itself" in (lab.wait(run)["error"] or "")
 
 
 def test_an_open_unit_whose_late_rows_follow_addresses_fails_its_run_on_one_host(lab):  # bug 1644
@@ -202,9 +218,8 @@ def costs_of_both_copies(lab):
     """In seconds of CPU, the lesser first. Each host has had one of unit `a`."""
 
     def ended(host):
-        lines = (line for file in find(lab.dir, f"*-{host}.jsonl") for line in file.open())
-        entries = (json.loads(line) for line in lines if line.endswith("\n"))
-        return [each["cpu_s"] for each in entries if each["event"] == "ended" and each["units"] == ["a"]]
+        entries = audit_entries(lab.dir / "nodes" / host, "ended")
+        return [each["cpu_s"] for each in entries if each["units"] == ["a"]]
 
     (one,), (other,) = until(lambda: ended("s-1")), until(lambda: ended("s-2"))
     return sorted([one, other])

@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 from convoy.host.base.worker_messages import Saved
 from convoy.host.load.shared_replay_cost import SharedReplays
 from convoy.host.snapshots.schedule import Snapshotting, take_due
+from convoy.wire.messages.stepping import FromKept
 
 MB = 1_000_000
 LINK_BYTES_S = 25 * MB
@@ -47,9 +48,10 @@ class Machine:
 
 
 class Copy:
-    def __init__(self, machine, size_bytes):
+    def __init__(self, machine, size_bytes, name="c"):
         spec = SimpleNamespace(input_cells=0, output_cells=0)
-        place = SimpleNamespace(run="run", group=0, spec=spec, memory_bytes=size_bytes)
+        place = SimpleNamespace(copy=name, run="run", group=0, spec=spec, memory_bytes=size_bytes)
+        place.customer = "korvath"
         self.size_bytes, self.step, self.asked = size_bytes, 0, []
         self.own = Snapshotting(place, machine, machine.config, True, self.asked.append)
 
@@ -81,6 +83,14 @@ def tick(machine, copies, cpu_s, saved=True):
     take_due([copy.own for copy in copies], replays, machine.config, machine.time_s)
     for copy in copies:
         copy.answer()
+
+
+def test_a_hundred_states_of_a_megabyte_do_not_wait_for_each_other():
+    machine = Machine()
+    copies = started(machine, *[MB] * 100)
+    tick(machine, copies, 0.1)
+    tick(machine, copies, 0.1)
+    assert len(machine.uploads) == 100
 
 
 def test_large_snapshots_are_written_when_their_turn_comes_and_small_ones_do_not_wait():
@@ -130,10 +140,22 @@ def test_a_vault_that_is_down_or_dies_with_the_host_shortens_no_expected_recover
         assert (copy.recovery_s() == pytest.approx(machine.time_s)) == (vault != "/shared" or not size_bytes)
 
 
+def test_a_kept_state_is_not_fetched_into_the_file_that_a_fruitless_fetch_is_deleting():
+    machine, files, targets = Machine(), [], []
+    machine.fetch_kept = lambda name, patience_s, to, done: (targets.append(to), done(MB))
+    copy = Copy(machine, MB)
+    copy.own.fetch(1000, FromKept("other", 500, True, 0.0), files.append)
+    (first,) = machine.files
+    machine.fetches[0][1](None)
+    assert files == targets != [first]
+    copy.own.close()
+    assert not machine.files
+
+
 def test_a_large_copy_writes_its_origin_before_it_fetches_and_leaves_no_file():
     machine, files = Machine(), []
     copy = Copy(machine, 50 * MB)
-    copy.own.fetch(1000, files.append)
+    copy.own.fetch(1000, None, files.append)
     origin = Path(copy.asked[0].path)
     assert not machine.fetches
     copy.answer()
@@ -143,14 +165,27 @@ def test_a_large_copy_writes_its_origin_before_it_fetches_and_leaves_no_file():
     assert (files, machine.files) == ([], set())
 
 
-@pytest.mark.parametrize(("heir_cores", "seconds"), [(1, 1), (4, 2), (40, 8)])
-def test_snapshots_are_due_once_all_the_hosts_replays_together_would_take_too_long(heir_cores, seconds):
+@pytest.mark.parametrize(
+    ("cpu_s", "heir_cores", "seconds"),
+    [(0.15, 1, 1), (0.15, 10, 2), (0.15, 40, 4), (0.07, 4, 2), (0.07, 40, 8)],
+)
+def test_snapshots_are_due_once_all_the_hosts_replays_together_would_take_too_long(
+    cpu_s, heir_cores, seconds
+):
     machine = Machine()
     machine.heir_cores = heir_cores
     copies = started(machine, *[100] * 20)
     while not machine.files:
-        tick(machine, copies, 0.07)
+        tick(machine, copies, cpu_s)
     assert (machine.time_s, len(machine.files)) == (seconds, 20)
+
+
+@pytest.mark.parametrize(("cpu_s", "counts"), [(0.069, [0]), (0.105, range(30, 70)), (0.141, [100])])
+def test_on_a_crowded_host_copies_take_their_turns_between_70_and_140_ms_of_replay(cpu_s, counts):
+    machine = Machine()
+    machine.heir_cores = 1
+    tick(machine, [Copy(machine, 100, f"c{number}") for number in range(100)], cpu_s)
+    assert len(machine.files) in counts
 
 
 def test_a_cheap_copy_among_costly_ones_takes_no_snapshot_that_costs_more_than_it_saves():

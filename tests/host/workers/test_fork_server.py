@@ -160,6 +160,7 @@ def test_a_worker_may_have_lacked_memory_unless_the_kernel_counts_no_such_kill(
     tmp_path, monkeypatch, before, after, may
 ):
     lines = iter([before, after])
+    monkeypatch.setattr(supervisor, "_memory_kills_in", supervisor._memory_kills_in.__wrapped__)
     with monkeypatch.context() as patch:
         patch.setattr(Path, "read_bytes", lambda _: b"drop_slab 0\n%s\npgmigrate_fail 7\n" % next(lines))
         assert supervisor.Process(None, 1, tmp_path, Events).may_have_lacked_memory() == may

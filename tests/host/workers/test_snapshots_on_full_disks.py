@@ -20,5 +20,5 @@ def test_the_disks_are_checked_first(tmp_path, monkeypatch):
     monkeypatch.setattr(worker.Reader, "feed", Mock(return_value=[create]))
     monkeypatch.setattr(worker.full_disks, "check", Mock(side_effect=OSError(errno.ENOSPC, "No space")))
     with pytest.raises(OSError, match="No space"):
-        worker._serve(agent := Mock(), -1, tmp_path, Mock(), Mock())
+        worker._serve(agent := Mock(), -1, tmp_path, Mock(), Mock(), -1)
     agent.sendall.assert_not_called()

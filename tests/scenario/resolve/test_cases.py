@@ -1,5 +1,8 @@
 """The quick way to resolve a sweep's cases gives what the resolver gives."""
 
+import math
+from array import array
+from itertools import product
 from random import Random
 
 import pytest
@@ -7,8 +10,9 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model.definition import Origin, Scenario, Unit, Wire
+from convoy.scenario.model.definition import Doubt, Origin, Scenario, Series, Unit, Wire, WrittenTimes
 from convoy.scenario.model.interface import Interface, Variable
+from convoy.scenario.model.rules import Check, Figure, Rules
 from convoy.scenario.resolve.cases import Cases
 from convoy.scenario.resolve.resolver import resolve
 
@@ -73,3 +77,36 @@ def test_a_case_gets_the_plan_or_the_refusal_that_it_would_get_alone(seed):
             quick = outcome(lambda case: cases.plan(case, (), lambda: case)[0], case)
             assert quick == outcome(resolve, case, [MODEL])
     assert len(resolved) < 0.7 * count
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_so_does_a_case_whose_table_has_other_numbers(seed):
+    def table():
+        times = random.choice([[0, 2, 5]] * 6 + [[0, 2, 4], [0, 2.5, 5], [1, 2, 5], [0, 6, 5], [0, 5]])
+        values = [random.choice([0.0, -0.0, 1.0, 1.0, 2.0] * 3 + [0.5, math.inf]) for _ in times]
+        doubt = random.choice([None] * 9 + [Doubt(2.0, 5.0, "a summary")])
+        numbers = (array("d", each).tobytes() for each in (times, values))
+        written, held = random.choice([None, WrittenTimes("t.csv")]), random.choice([()] * 9 + [("x",)])
+        return Series(("x",), (None,), *numbers, interpolation, held=held, doubt=doubt, written=written)
+
+    def in_full(scenario):
+        resolved.append(scenario)
+        return resolve(scenario, [model]), [model]
+
+    random, resolved, accepted = Random(seed), [], 0
+    model = replace(MODEL, inputs=(*MODEL.inputs, Variable("n", "Int32", start=0)))
+    model = replace(model, outputs=(*MODEL.outputs, Variable("gear", "Int32")))
+    gear = Rules({"c": Check(signal="t.x", minus="a.gear", max=1.0)})
+    slope = replace(gear, figures={"f": Figure(signal="t.x", take="max")})
+    wirings = [(Wire("t.x", "a.u"),), (Wire("t.x", "a.u", delay_steps=0),), (Wire("t.x", "a.n"),)]
+    shapes = [*product(wirings, [{}, {"u": 1.0}], [Rules()]), ((), {}, gear), ((), {}, slope)]
+    for (wires, given, rules), interpolation in product(shapes, ["linear", "hold"]):  # noqa: B007
+        cases = Cases(in_full)
+        for _ in range(40):
+            case = Scenario("s", "s.toml", 1.0, 5.0, {"a": Unit("ash/m", given)}, wires, {"t": table()})
+            case = replace(case, rules=rules)
+            before = len(resolved)
+            quick = outcome(lambda case, cases=cases: cases.plan(case, (), lambda: case)[0], case)
+            assert quick == outcome(resolve, case, [model])
+            accepted += len(resolved) == before
+    assert accepted > 70

@@ -1,4 +1,4 @@
-"""On random graphs, stepping groups by a plan's feeds and sources gives the contract's plain loop."""
+"""On random graphs, stepping groups by a plan's feeds and sources gives the plain loop."""
 
 import contextlib
 import copy
@@ -14,7 +14,7 @@ from convoy.errors import Refused
 from convoy.scenario.model.definition import Scenario, Series, Unit, Wire
 from convoy.scenario.model.interface import Variable
 from convoy.scenario.read.file import load
-from convoy.scenario.resolve import graph, grouping
+from convoy.scenario.resolve.layout import graph, grouping
 from convoy.scenario.resolve.resolver import resolve, resolve_all
 from convoy.scenario.resolve.unresolve import pinned
 from convoy.scenario.semantics.table_sampling import table_rows

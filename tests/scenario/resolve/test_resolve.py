@@ -266,6 +266,12 @@ def test_notes_name_who_replays_and_who_holds_a_loop_back(tmp_path):
     ]
 
 
+@pytest.mark.parametrize("rule", ['signal = "inverter.dc_voltage"', 'expression = "2 * inverter.dc_voltage"'])
+def test_a_check_on_an_input_is_told_what_feeds_it(tmp_path, rule):  # bug 4721
+    message = refusal(tmp_path, vehicle(f"{LOOP}[checks.low]\n{rule}\nmax = 1"))
+    assert message.endswith('"inverter.dc_voltage" is an input; name what feeds it, which is pack.voltage')
+
+
 @pytest.mark.parametrize("name", ["night-0007", "Fahrt über Land (2)", "-10C", "v1.2", "a<b>&"])
 def test_a_run_is_named_after_its_file(tmp_path, name):
     (tmp_path / f"{name}.toml").write_text(vehicle())

@@ -14,7 +14,7 @@ from convoy.errors import Refused
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.run.group import ModelError
 from convoy.scenario.model.schedule import Schedule
-from convoy.scenario.resolve import grouping
+from convoy.scenario.resolve.layout import grouping
 from convoy.scenario.resolve.loop_lags import loop_lags
 from convoy.scenario.resolve.resolver import resolve
 from convoy.scenario.resolve.unresolve import pinned

@@ -791,6 +791,27 @@ def test_two_mappings_on_a_path_and_a_large_integer_input_resolve(tmp_path, is_o
     assert unit(plan, "drive_box").parameters == {"mask": 2**53 + 1}
 
 
+@pytest.mark.parametrize("text", ["INF", "-INF", "NaN"])
+def test_only_a_value_that_is_used_must_be_finite(tmp_path, text):  # bug 4602
+    overruled = bound({"soc0": real(text), "limiter.max": real(text)}, {"soc0": real(0.5)})
+    assert unit(plan_of(tmp_path, system(pack(overruled))), "pack").parameters == {"soc0": 0.5}
+    with pytest.raises(Refused, match=r"line \d+: the value for pack.soc0 is not a finite number"):
+        imported(tmp_path, system(pack(bound({"soc0": real(text)}))))
+
+
+@pytest.mark.parametrize("is_online", [True, False])
+def test_a_mapping_may_have_sources_that_its_output_cannot_give(tmp_path, is_online):  # bug 4603
+    entries = "".join(f'<MapEntry source="{old}" target="7"/>' for old in (2, 200, -1, 256))
+    mapping = f"<IntegerMappingTransformation>{entries}</IntegerMappingTransformation>"
+    models = [interface("s/m", inputs=(Variable("u", "UInt8"),), outputs=(Variable("y", "UInt8"),))]
+    ends = part("a", "m", connectors(y="output")) + part("b", "m", connectors(u="input"))
+    offline = {} if is_online else {"mapping": {"a": "s/m", "b": "s/m"}}
+    text = system(ends, connection("a.y", "b.u", mapping))
+    (tmp_path / "car.toml").write_text(imported(tmp_path, text, models if is_online else (), **offline).toml)
+    [plan] = resolve_all(load(tmp_path / "car.toml"), models)
+    assert feed(plan, "b.u").map == ((2, 7), (200, 7))
+
+
 def test_a_table_is_not_asked_for_a_model(tmp_path):  # bug 2071
     with pytest.raises(Refused, match="is a table, and no model"):
         imported(tmp_path, system(pack() + '<Component name="cycle" source="resources/wltp.csv"/>'))

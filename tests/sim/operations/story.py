@@ -311,7 +311,8 @@ class Operations:
 
     def give_up(self, at=None):
         whole, lost = self.what_is_left()
-        if names := [name for name in self.lost if name not in self.directory(at or self.up()).removed]:
+        views = [self.directory(name) for name in (at or self.up(), *self.names)]  # a slow disk's may lag
+        if names := [name for name in self.lost if not any(name in view.removed for view in views)]:
             statement = self.insist(admin.GiveUp(names, True), at=at).text
             named = "".join(line for line in statement.splitlines() if "and fail" in line)
             require(int("0" + named.partition(" ")[0]) >= len(lost), f"{lost} are lost: {statement}")

@@ -1,6 +1,6 @@
 """The promises, judged from what is saved, what clients are told, and what models are given.
 
-Expectations come from the scenario and the contract's plain loop. Of the product it uses only formats.
+Expectations come from the scenario and the manual's plain loop. Of the product it uses only formats.
 """
 
 import struct
@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 
 import zstandard
 from msgspec import msgpack, structs
-from support import toys
+from support import banded, toys
 
 from convoy.log.model import DIRECTORY, FIRST_USER_KIND
 from convoy.wire.formats import blocks
@@ -24,7 +24,11 @@ class Oracle:
 
     def __init__(self, scenario):
         self.scenario = scenario
-        self.rows = toys.lockstep(scenario)
+        self.accepted = banded.accepted(scenario)
+        self.rows = toys.lockstep(scenario, self.accepted)
+        require(
+            not banded.outside_bands(scenario, self.accepted, self.rows), "an input lies outside its band"
+        )
         self.wires = {tuple(wire.target.split(".")): wire for wire in scenario.connections}
         failures = [
             (step, name)
@@ -44,6 +48,7 @@ class Run:
     def __init__(self):
         self.oracle = self.columns = self.end = None
         self.saved_step = self.shown_step = self.drafted_step = -1
+        self.redrafted_step = -1  # of the newest draft, which may lie before an older one if a host erred
         self.shown_ended = self.cancelled = False
 
 
@@ -93,6 +98,7 @@ class Checker(checker.Checker):
         require(step < len(oracle.rows), f"{unit} took step {step}, after the last")
         for name, value in inputs.items():
             right = toys.carried(oracle.scenario, oracle.wires[unit, name], oracle.rows, step)
+            right = oracle.accepted.get((f"{unit}.{name}", step), right)
             if value != right:
                 require(unit in oracle.misled, f"{unit} took step {step} on {name} = {value}, not {right}")
                 return False
@@ -151,7 +157,8 @@ class Checker(checker.Checker):
             run.saved_step = last
             self._check_takers(log, range(first, last + 1))
         elif record.kind == Kind.DRAFT_ROWS and run.oracle.has_erred:
-            run.drafted_step = max(run.drafted_step, blocks.steps(record.data)[-1])
+            run.redrafted_step = blocks.steps(record.data)[-1]
+            run.drafted_step = max(run.drafted_step, run.redrafted_step)
         elif record.kind == Kind.DRAFT_ROWS:
             _, run.drafted_step = self._compare(log, record.data)
         elif record.kind == Kind.END:

@@ -126,7 +126,7 @@ class Worker(stepping.Worker):
 
 
 class Host(stepping.Host):
-    worker_type = Worker
+    worker_type, group_type = Worker, WatchedGroup
     slice_steps = 200
     jitter_s = 0.0
     sick = False  # its new workers die before they load a model, as when its disk is full
@@ -193,7 +193,7 @@ class Host(stepping.Host):
     def make_group(self, spec):
         if self.sick:
             raise toys.Crash(-1, 0, False)
-        return WatchedGroup(spec, self)
+        return self.group_type(spec, self)
 
     def record(self, event, **fields):
         if event == "started":

@@ -44,7 +44,7 @@ SMALL_LIMITS = {
     "convoy.master.copies.supervisor._FAR_BEHIND_S": 0.0,
     "convoy.wire.formats.packed_batch._SHARED_FROM_BYTES": 0,
     "convoy.host.snapshots.schedule._ORIGIN_FROM_BYTES": 0,
-    "convoy.host.snapshots.schedule.WHOLE_BYTES": 0,
+    "convoy.host.snapshots.schedule.LARGE_BYTES": 0,
     "convoy.host.workers.stepper._RESEND_BYTES": 300,
     "convoy.host.copy._OUTLOOK_S": 1.0,
 }
@@ -68,6 +68,8 @@ MISHAPS = {
 
 
 class Story(Faults):
+    host_type, few_scout_cores, scouted_share = Host, 1e-4, 0.7
+
     def __init__(self, seed, trace=False):
         self.random = random = Random(seed)
         self.replicas = random.choice([3, 3, 3, 5])
@@ -125,13 +127,19 @@ class Story(Faults):
         """Each is drawn from its own stream, so that adding or removing one changes no other."""
         return {name: value for name, value in options.items() if self.streams[name].random() < share}
 
+    def interface(self, supplier, random):
+        interface = toys.interface(supplier, random.random() < 0.85, random.random() < 0.7)
+        return toys.for_mixing(interface) if self.mixes else interface
+
     def found(self, supplier):
         """Any one host can hold a whole run, unless places are tight: then it takes all of them together."""
         random = self.streams["supplier", supplier]
-        interface = toys.interface(supplier, random.random() < 0.85, random.random() < 0.7)
-        interface = toys.for_mixing(interface) if self.mixes else interface
+        interface = self.interface(supplier, random)
         round_trip_s = random.uniform(0.02, 0.08)
-        settings = {"cores": random.choice([1, 1, 0.01]), "scout_cores": random.choice([None, None, 1e-4])}
+        settings = {
+            "cores": random.choice([1, 1, 0.01]),
+            "scout_cores": random.choice([None, None, self.few_scout_cores]),
+        }
         for number in range(1, random.choice([1, 2, 2, 3]) + 1):
             if self.places == "scarce":
                 settings |= random.choice([{"seats": MOST_UNITS}, {"memory_bytes": 25 << 20}])
@@ -139,7 +147,7 @@ class Story(Faults):
                 settings["seats"] = random.randint(1, 4)
             name = f"{supplier}-{number}"
             self.clock.run(random.random() * 0.1)
-            self.hosts[name] = host = Host(self.cluster, name, interface, round_trip_s, **settings)
+            self.hosts[name] = host = self.host_type(self.cluster, name, interface, round_trip_s, **settings)
             host.has_images = self.has_images and interface.exact_state and random.random() < 0.85
             host.is_pure = self.has_pure and random.random() < 0.9
             host.is_open = not host.has_images
@@ -188,7 +196,9 @@ class Story(Faults):
         scenarios = [self.scenario(name) for name in names]
         if tables := next((each.tables for each in scenarios if each.tables), None):
             scenarios = [replace(each, tables=each.tables and tables) for each in scenarios]
-        self.clients.submit(scenarios, scouts=random.random() < 0.7, priority=random.choice([0, 0, 1, -1]))
+        self.clients.submit(
+            scenarios, scouts=random.random() < self.scouted_share, priority=random.choice([0, 0, 1, -1])
+        )
 
     def scenario(self, name):
         seats = [(host.interface.supplier, host.seats or MOST_UNITS) for host in self.hosts.values()]

@@ -186,3 +186,7 @@ def test_only_the_digests_keep_the_rows_of_a_late_input_from_being_saved(digests
     assert all(("does not repeat itself" if digests else "is not lockstep's") in text for text in found), (
         found
     )
+
+
+def test_a_finished_copy_keeps_no_place_from_a_second_one_that_needs_its_host():
+    assert failure(Story, ERRING_FROM + 39) is None

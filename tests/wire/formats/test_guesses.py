@@ -18,8 +18,8 @@ def test_any_series_of_windows_arrives_whole(seed):
     sender, receiver, first = Changes(cells), Changes(cells), 100
     for _ in range(30):
         first, count = first + random.randint(-2, 12), random.randint(0, 200)
-        bits = random.sample(range(65), 2)
-        values = [random.getrandbits(random.choice(bits)) for _ in range(count * cells)]
+        bits, zeros = random.sample(range(65), 2), random.choice([0, random.randrange(64)])
+        values = [(random.getrandbits(random.choice(bits)) << zeros) % 2**64 for _ in range(count * cells)]
         rows = struct.pack(f"<{len(values)}Q", *values)
         assert receiver.unpack(first, count, sender.pack(first, rows)) == rows
 
@@ -34,6 +34,12 @@ def test_a_small_smooth_change_takes_a_few_bits_a_cell():
     sender, values = Changes(1), [1.5 + math.sin(step / 300) / 3 for step in range(1000)]
     sender.pack(1, array("d", values).tobytes())
     assert len(sender.pack(1, array("d", [value * (1 + 1e-9) for value in values]).tobytes())) < 700
+
+
+def test_last_bits_that_are_zeros_take_no_room():
+    random = Random(2)
+    rows = array("d", [1 + random.getrandbits(10) / 1024 for _ in range(1000)]).tobytes()
+    assert len(pack_rows(1000, rows)) < 1700
 
 
 def test_a_swift_wave_and_a_few_leaps_among_last_bits_cost_little():

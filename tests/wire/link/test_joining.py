@@ -10,9 +10,8 @@ import pytest
 from cryptography.hazmat.primitives.serialization import Encoding
 from support.fleets import convoy, running
 from support.net import Keys, broker, free_port, on_uvloop
-from support.waiting import until
+from support.waiting import until_on_every_broker
 
-from convoy.client.api import Client
 from convoy.errors import Refused, Unavailable
 from convoy.fleet import processes
 from convoy.wire.link.enrolment import Invitation, join, new_token
@@ -102,8 +101,8 @@ def test_a_customer_and_a_host_join_a_running_cluster_and_are_revoked(tmp_path):
         for host in night.fleet.status(*night.fleet.layout.lines):
             file = Path(host.config)
             file.write_text(file.read_text().replace('"korvath"', '"korvath", "acme"'))
-        with Client(profile) as acme:
-            until(lambda: len(acme.models().models) == len(night.client.models().models))
+        count = len(night.client.models().models)
+        until_on_every_broker(profile, lambda acme: len(acme.models().models) == count)
         convoy("submit", *night.scenarios, "--wait", profile=profile)
         assert "has been used" in convoy("join", text, "-o", tmp_path / "bob.toml", expect=2).stderr
         operator("revoke", "acme", expect=2)

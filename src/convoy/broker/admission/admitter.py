@@ -36,6 +36,7 @@ _GLANCES = 1800  # runs times brokers, in one round. Masters tell of ends unaske
 _ENDS_S = 2.0  # ends alone are worth an entry only so often
 _ASKING_S = 30.0  # a run that has waited longer may lack something that others do not need
 _LOOKS_A_SLICE = 250
+_IDLE_BRANCHES = 512  # on each broker, so many runs may wait for their parents and hold up no others
 
 
 class Tally(Struct, array_like=True):
@@ -96,6 +97,9 @@ async def answer(cluster: Cluster, held: LocalRuns, question: Glance) -> Sight:
     for run in held.room.waiting:
         wait = Wait(lacking=rest.suppliers) if (rest := held.room.rests.get(run)) else Wait()
         sight.tallies.setdefault(run.rpartition("-")[0], Tally()).add(wait, False)
+    for number, run in enumerate(held.branches.waiting):
+        tally = sight.tallies.setdefault(run.rpartition("-")[0], Tally())
+        tally.add(None if number < _IDLE_BRANCHES else Wait(), False)
     for run, since_s in held.led.items():
         tally = sight.tallies.setdefault(run.rpartition("-")[0], Tally())
         tally.add(cluster.masters.awaited(run), tasks.now_s - since_s < _ASKING_S)

@@ -1,7 +1,7 @@
 """Customers' requests about runs, models and hosts.
 
 `customer` is the asker's company, or None for an operator, who sees all. Another company's run is
-refused in the same words as one that does not exist. `freshness` has seen to it that the directory is
+refused in the same words as one that does not exist. `read_barrier` has seen to it that the directory is
 current, except where a method is told otherwise.
 """
 
@@ -116,6 +116,8 @@ class CustomerRequests:
             runs, older_runs = self._select(who, request)
         except Refused as refusal:
             raise (doubt or refusal) from None
+        if request.wait_s > 0 and len(runs) <= rq.AWAITED_RUNS and not doubt:
+            await self.surveyor.await_ends(runs, request.wait_s)
         unlisted: list[rq.Unlisted] = []
         if request.summary and not doubt:
             runs, unlisted = self._summarise(runs)
@@ -202,7 +204,6 @@ class CustomerRequests:
         older, runs = self._batches(customer_of(who)), list[str]()
         if only_last:
             older = [b for b in older if b.customer == who.company and b.submitted_by in (who.name, None)]
-            older = [b for b in older if not b.key.startswith(rq.PILOT_KEY)]
             if any(b.submitted_by for b in older) and not older[-1].submitted_by:
                 raise Refused(
                     f'it is not known who submitted {older[-1].id}, so give an id in place of "last"'
@@ -228,7 +229,6 @@ class CustomerRequests:
             )  # fmt: skip
 
         own = (batch for batch in directory.by_age() if customer in (None, batch.customer))
-        own = (batch for batch in own if request.pilots or not batch.key.startswith(rq.PILOT_KEY))
         return rq.Batches([describe(batch) for batch in own if batch.packed or request.deleted])
 
     async def models(self, customer: str | None, request: rq.GetModels) -> rq.Models:

@@ -9,6 +9,7 @@ import msgspec
 from convoy.broker.api.customers import CustomerRequests, customer_of
 from convoy.broker.api.names import runs_named
 from convoy.broker.api.operators import OperatorRequests
+from convoy.broker.api.parents import ParentFinder
 from convoy.broker.api.tokens import Tokens
 from convoy.broker.base import halt
 from convoy.broker.base.tasks import Future
@@ -63,10 +64,11 @@ class Dispatcher:
         self._startup_check = startup_check
         self._held = held
         self._verdicts = verdicts
-        self._submissions = Submissions(cluster, random, resolve, builds)
         self._tickets = Tickets(cluster, random)
         self._tokens = Tokens(cluster)
         self.customers = CustomerRequests(cluster, held.tables)
+        parents = ParentFinder(cluster, self.customers, held.tables)
+        self._submissions = Submissions(cluster, random, resolve, builds, parents.find)
         self.operators = OperatorRequests(cluster, self._tickets, startup_check)
 
     def ask(self, who: Identity, request: admin.AnyRequest, gone: Gone = lambda: False) -> Future[rq.Reply]:
@@ -127,6 +129,8 @@ class Dispatcher:
             raise Refused(f"a viewer can change nothing, and these are the credentials of {who}")
         if self.stopping and isinstance(request, rq.Submit):
             raise Unavailable("it is stopping")
+        if request.has_choice and self._cluster.peers.beats[self._cluster.name].slow:
+            raise Unavailable("it is slower than the other brokers")
         startup_check = await self._require_standing(who, request)
         doubt = await read_barrier.establish(self._cluster.directory_log, request, gone)
         if doubt is None and not isinstance(request, admin.Vouch):
@@ -144,10 +148,12 @@ class Dispatcher:
                 await tickets.decide(who, request, lambda: self._submissions.prepare(who, request, gone))
                 return self._submissions.accepted(who.company, request.key)
             case rq.Check():
-                return await self._submissions.check(who.company, request, gone)
+                return await self._submissions.check(who, request, gone)
             case rq.GetStatus():
                 if request.named and (runs := await runs_named(self._cluster, who, request.named)):
                     request.targets, request.rest_of = runs, "status"
+                elif request.named and not (doubt or startup_check):
+                    return rq.Statuses([], asker=who.name)  # no targets would mean the newest batches
                 return await customers.status(who, request, doubt, startup_check)
             case rq.GetRows():
                 return await customers.rows(customer, request)

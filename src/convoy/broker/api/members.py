@@ -11,6 +11,7 @@ from convoy.broker.directory.identities import name_is_taken
 from convoy.broker.directory.keys import KeyRecord
 from convoy.capabilities import OURS, Software
 from convoy.errors import Refused, Unavailable
+from convoy.scenario.model import own_models
 from convoy.text import quoted, suggestion
 from convoy.wire.messages import admin
 from convoy.wire.trust.identity import Identity, InvitedRole, check_name
@@ -130,7 +131,9 @@ class Membership:
         own = (batch for batch in directory.batches.values() if not batch.is_recovered)
         traces.update(("customer", batch.customer, batch.submitted_by or "") for batch in own)
         linked = (host for host in self._cluster.masters.hosts if host.connected)  # a log may name others
-        traces.update(("host", host.supplier, host.name) for host in linked)
+        traces.update(
+            ("host", host.supplier, host.name) for host in linked if not own_models.is_own(host.name)
+        )
         traces.update(
             ("host", owner, host) for owner, hosts in directory.suppliers.statements.items() for host in hosts
         )

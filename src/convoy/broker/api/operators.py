@@ -85,7 +85,8 @@ class OperatorRequests:
             places,
             [*directory.batches],
             [*directory.tombstones],
-            [*directory.keep_marks],
+            [*directory.keep_marks.all],
+            tuple(batch.id for batch in directory.batches.values() if batch.is_recovered),
         )
 
     def is_served_in_doubt(self, request: admin.AnyRequest) -> bool:

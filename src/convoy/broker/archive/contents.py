@@ -11,8 +11,8 @@ from msgspec import Raw, msgpack
 from convoy.broker.archive import files
 from convoy.broker.archive.files import Index, Key, Part
 from convoy.broker.archive.shelf import Shelf
-from convoy.broker.directory import batches
-from convoy.broker.directory.batches import Batch, Details, Slot, rows_tombstone, split_keep_mark
+from convoy.broker.directory import batches, keep_marks
+from convoy.broker.directory.batches import Batch, Details, Slot, rows_tombstone
 from convoy.broker.directory.entries import Archived
 from convoy.wire.messages.status import RunStatus
 
@@ -53,21 +53,18 @@ def read(shelves: Sequence[Shelf]) -> Contents:
     for shelf in shelves:
         if not (old_batches := shelf.old_batches()):
             shelf.require_init()
-        listings, own_marks = shelf.inventory()
+        inventory, own_marks = shelf.inventory()
         marks |= own_marks
         heirs |= shelf.heirs()
-        for batch, listing in listings.items():
+        for batch, listing in inventory.items():
             own.setdefault(batch, set()).update(listing)
         for batch in old_batches:
             old.setdefault(batch, set()).update(shelf.old_listing(batch))
-    last_changes = dict(sorted(filter(None, map(split_keep_mark, marks))))
-    contents.kept = {batch for batch, change in last_changes.items() if change % 2}
-    # Brokers end a keep before they delete its batch. So these are by brokers that had forgotten the keep.
-    void = contents.kept | set(map(rows_tombstone, contents.kept))
-    contents.tombstones = {mark for mark in marks - void if not split_keep_mark(mark)}
+    listings = {batch: own.get(batch, set()) | old.get(batch, set()) for batch in own.keys() | old.keys()}
+    contents.kept, contents.tombstones = keep_marks.kept(marks), _valid_tombstones(marks, listings)
     found = []
-    for batch in sorted((own.keys() | old.keys()) - contents.tombstones):
-        listing = own.get(batch, set()) | old.get(batch, set())
+    for batch in sorted(listings.keys() - contents.tombstones):
+        listing = listings[batch]
         if not (indexes := _indexes(shelves, batch, listing)):
             contents.unreadable.append(batch)
         elif batch in own or any(_is_ours(each, shelves[0].cluster, heirs) for each in indexes.values()):
@@ -113,6 +110,17 @@ def copy(found: Found, sources: Sequence[Shelf], targets: Sequence[Shelf]) -> li
             if not target.has_own(batch, file):
                 raise OSError(f"{batch}/{file} was not given back as it was written")
     return lost
+
+
+def _valid_tombstones(marks: set[str], listings: dict[str, set[str]]) -> set[str]:
+    """Without those that brokers may have written only because they had been put back in time."""
+    kept = keep_marks.kept(marks)
+    void = kept | set(map(rows_tombstone, kept))  # brokers end a keep before they delete its batch
+    for tombstone in keep_marks.outdated_expiries(marks):
+        batch, _, part = tombstone.partition(".")
+        if (part or "index") in map(files.kind_of, listings.get(batch, ())):  # no prune has confirmed it
+            void.add(tombstone)
+    return {mark for mark in marks - void if not keep_marks.is_one(mark)}
 
 
 def _indexes(shelves: Sequence[Shelf], batch: str, listing: set[str]) -> dict[str, Index]:

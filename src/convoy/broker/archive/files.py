@@ -1,6 +1,16 @@
-"""The files of an archived batch, as docs/archive.md describes them. They are stored: only add to this.
+"""The files of an archived batch. They are stored: only add to this.
 
 A file is named by its SHA-256, so none is ever overwritten with other contents, and damage always shows.
+The index lists the others under `pieces`. They are ZIP files, whose members are NUMBER/STEP.PART.*:
+
+    status, job, figures  MessagePack. A job's `plan.columns` gives each column's name, type and first `cell`.
+    table                 A shared table's times and values, as doubles. Tables are numbered after the runs.
+    exchange              The run's initial values, for `convoy host replay`. They expire with the rows.
+    rows                  A block of rows up to STEP, as in wire/formats/blocks.py.
+
+The index, `index-*.json`, also has the batch's customer, and its record with its submitter, key and runs'
+names. Of several indexes, the one with the most finished runs counts. Once the batch's rows have a tombstone,
+the one with figures does.
 """
 
 import hashlib

@@ -3,8 +3,8 @@
 It goes by the running cluster's directory, and never by a tombstone, which a clone of the brokers may have
 written. It removes whole batches or all their rows, so no file that it removes can be needed for another run.
 
-Brokers that were put back in time may have forgotten a `keep`. So if any archive holds a batch or a mark
-that the cluster does not know, nothing is removed from any of them.
+Brokers that were put back in time may have forgotten a `keep` or a retention. So if any archive holds a batch
+or a mark that the cluster does not know, nothing is removed from any of them.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -13,7 +13,8 @@ from dataclasses import dataclass, field
 
 from convoy.broker.archive import files
 from convoy.broker.archive.shelf import Shelf, path_of
-from convoy.broker.directory.batches import rows_tombstone, split, split_keep_mark
+from convoy.broker.directory import keep_marks
+from convoy.broker.directory.batches import rows_tombstone, split
 from convoy.wire.messages.admin import Archives
 
 _PARTS_OF_ROWS = "rows", "exchange"
@@ -71,7 +72,7 @@ def _unknown(own: Iterable[str], marks: set[str], answer: Archives) -> list[str]
     news = (
         mark
         for mark in marks.difference(due, answer.keep_marks)
-        if split_keep_mark(mark) or ((batch := split(mark.removesuffix(".rows"))[0]) and batch not in due)
+        if keep_marks.is_one(mark) or ((batch := split(mark.removesuffix(".rows"))[0]) and batch not in due)
     )
     return sorted([*set(own).difference(answer.batches), *map(path_of, news)])
 

@@ -3,9 +3,12 @@
     cluster-ID/readme.txt              written by `convoy archive init`; nothing is added without it
     cluster-ID/BATCH/PART-SHA256.*     see `files`
     cluster-ID/deleted/TOMBSTONE       an empty file
-    cluster-ID/kept/BATCH.keep-N       an empty file: see `batches.keep_mark`. Both kinds are called marks
+    cluster-ID/kept/MARK               an empty file: see `keep_marks`. Both kinds are called marks
     BATCH/PART-SHA256.*                as releases up to 0.6.0 wrote them, for whichever cluster
     owner/given-to-ID                  an empty file: those older batches are this cluster's to prune
+
+ID is the start of the root certificate's SHA-256. A TOMBSTONE is BATCH, BATCH-NUMBER for a run, or BATCH.rows
+for expired rows. Tombstones also name batches that were never archived, and they stay for good.
 
 Every call blocks, and raises OSError if the archive fails. But a bucket may answer a listing with 200 and an
 error, which our S3 library takes for the listing's end. So a listing on which a decision rests must show
@@ -13,10 +16,10 @@ something that is known to be there: `readme.txt` is named so that it comes last
 """
 
 import secrets
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from convoy.broker.archive import files
-from convoy.broker.directory import batches
+from convoy.broker.directory import batches, keep_marks
 from convoy.objects.store import Store
 
 _PREFIX = "cluster-"
@@ -46,7 +49,7 @@ def clusters_in(store: Store) -> list[str]:
 
 def path_of(mark: str) -> str:
     """Within a cluster's folder."""
-    return f"{_KEEPS if batches.split_keep_mark(mark) else _TOMBSTONES}/{mark}"
+    return f"{_KEEPS if keep_marks.is_one(mark) else _TOMBSTONES}/{mark}"
 
 
 def _is_batch(name: str) -> bool:
@@ -112,7 +115,7 @@ class Shelf:
             raise _cut_short(self.folder)
         for folder, _, file in (name.partition("/") for name in names):
             found.setdefault(folder, set()).add(file)
-        marks = found.get(_TOMBSTONES, set()) | {*filter(batches.split_keep_mark, found.get(_KEEPS, ()))}
+        marks = found.get(_TOMBSTONES, set()) | {*filter(keep_marks.is_one, found.get(_KEEPS, ()))}
         return {name: own for name, own in found.items() if _is_batch(name)}, marks
 
     def add_marks(self, marks: Iterable[str]) -> None:
@@ -145,23 +148,29 @@ class Shelf:
         """The clusters that the old batches were given to: one at most, unless two operators raced."""
         return {name.removeprefix(_GIVEN) for name in self._names(_OLD_OWNER) if name.startswith(_GIVEN)}
 
-    def inherit(self) -> int:
-        """Gives the old batches to this cluster, unless another has them. Says how many there are."""
+    def inherit(self, submitted: Container[str] = ()) -> int:
+        """Gives the old batches to this cluster, unless another has them. Says how many there are.
+
+        `submitted` are the batches that it accepted itself, as against those that a recovery brought.
+        """
         self.require_init()
         if (old := self.old_batches()) and not self.heirs():
             for batch in old:
-                self._refuse_another_clusters(batch)
+                self._require_own(batch, batch in submitted)
             self.store.put(f"{_OLD_OWNER}/{_GIVEN}{self.cluster}", b"")
         if others := self.heirs() - {self.cluster}:
             raise OSError(f"its older batches were given to cluster {min(others)}, which can be done once")
         return len(old)
 
-    def _refuse_another_clusters(self, batch: str) -> None:
+    def _require_own(self, batch: str, was_submitted: bool) -> None:
         """A trial has the real cluster's batches under the same ids, and would prune their files."""
-        for file in self.old_listing(batch):
-            data = files.kind_of(file) == "index" and self.get(batch, file)
-            if data and (writer := files.unpack_index(data).cluster) not in ("", self.cluster):
-                raise OSError(
-                    f"its older batch {batch} is of cluster {writer}, and only that one may adopt it. "
-                    "If that cluster is gone for good, move its batches away or remove them by hand"
-                )
+        indexes = (
+            self.get(batch, file) for file in self.old_listing(batch) if files.kind_of(file) == "index"
+        )
+        writers = {files.unpack_index(data).cluster for data in indexes if data} - {""}
+        if (others := writers - {self.cluster}) or not (writers or was_submitted):
+            whose = f"cluster {min(others)}" if others else "another cluster"
+            raise OSError(
+                f"its older batch {batch} is of {whose}, and only that one may adopt it. "
+                "If that cluster is gone for good, move its batches away or remove them by hand"
+            )

@@ -5,7 +5,6 @@ import statistics
 
 from convoy.broker.base.tasks import Tasks
 from convoy.broker.directory.state import Directory
-from convoy.log.logs import Logs
 from convoy.wire.messages.peers import Stopwatch
 
 log = logging.getLogger(__name__)
@@ -18,12 +17,11 @@ _WRONG_S = 600.0  # more than a pause makes a beat late
 class Clock:
     """Keeps each broker's clock as an offset from the monotonic one, so it runs on while that one is down."""
 
-    def __init__(self, name: str, tasks: Tasks, directory: Directory, logs: Logs, start: int) -> None:
+    def __init__(self, name: str, tasks: Tasks, directory: Directory, start: int) -> None:
         """`start` is random, and tells this start's stopwatch from the last."""
         self._name = name
         self._tasks = tasks
         self._directory = directory
-        self._logs = logs
         self._offsets_s: dict[str, float] = {}
         self._heard: dict[str, float] = {}  # since the last tick
         self._ticked_s = tasks.now_s

@@ -1,6 +1,6 @@
 """What all parts of a broker share."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 from convoy.broker.archive.reader import Archive
@@ -8,12 +8,13 @@ from convoy.broker.base.peers import Peers
 from convoy.broker.base.tasks import Tasks
 from convoy.broker.base.topology import Topology
 from convoy.broker.cluster.clock import Clock
+from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.catalogue import Catalogue
 from convoy.broker.directory.directory_log import DirectoryLog
 from convoy.broker.directory.entries import Location, topology_of
 from convoy.broker.directory.state import Directory
 from convoy.log.logs import Logs
-from convoy.log.model import DIRECTORY
+from convoy.log.model import DIRECTORY, Shelf
 from convoy.master.masters import Masters
 
 _SPARED_FROM_BROKERS = 64
@@ -37,6 +38,11 @@ class Cluster:
 
     def unix_s(self) -> float:
         return self.clock.unix_s()
+
+    def unshelved_logs(self, batch: Batch, counts: Callable[[Shelf], bool] = lambda shelf: True) -> list[str]:
+        """The batch's logs, without those on this broker's shelves. So an old batch takes no time."""
+        numbers = self.logs.unshelved(batch.id, range(1, batch.logs + 1), counts)
+        return self.directory.logs_of(batch, (number - 1 for number in numbers))
 
     def spared(self) -> str | None:
         """The directory's master, if it is to get no new runs: so many brokers' admissions wait for it."""

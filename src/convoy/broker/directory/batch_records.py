@@ -1,8 +1,8 @@
 """Which batches there are, and on which brokers their logs belong. It is part of the directory."""
 
 import heapq
-from collections.abc import Mapping
-from itertools import islice
+from collections.abc import Iterable, Mapping
+from itertools import chain, islice
 from typing import Literal
 
 from msgspec import structs
@@ -25,6 +25,7 @@ from convoy.broker.directory.entries import (
     SitesSet,
     TakenIn,
 )
+from convoy.broker.directory.keep_marks import KeepMarks
 from convoy.broker.directory.running_time import RunningTime
 from convoy.wire.messages.requests import Act
 
@@ -59,8 +60,7 @@ class BatchRecords:
         self.retention_days: float | None = None
         self.rows_days: float | None = None
         self.kept: dict[str, Act] = {}  # by batch
-        self.keep_marks: set[str] = set()  # one for each change of that, as the archives name it
-        self._keep_changes: dict[str, int] = {}  # how many there were, by batch
+        self.keep_marks = KeepMarks()
         self.seals: dict[str, Archived] = {}  # of the archived batches
         self.tombstones: set[str] = set()  # what is deleted or expired, as the archives name it
         self.is_retention_suspended = False
@@ -143,14 +143,17 @@ class BatchRecords:
             [run for index, run in enumerate(batch.run_ids()) if index not in deleted] if batch.packed else []
         )
 
-    def logs_of(self, batch: Batch) -> list[str]:
-        """Those of its runs, tables and parts that are not deleted."""
-        if batch.id in self.seals:
+    def logs_of(self, batch: Batch, indexes: Iterable[int] | None = None) -> list[str]:
+        """Those of its tables, parts and runs that are not deleted. By default, whatever their indexes."""
+        if batch.id in self.seals or not batch.packed:
             return []
+        if indexes is None:
+            indexes = chain(range(batch.runs, batch.logs), range(batch.runs))
         if backlog := self.backlogs.get(batch.id):
-            indexes = (i for i, stage in enumerate(backlog.stages) if Stage.ADMITTED <= stage < Stage.DELETED)
-            return [*batch.table_ids(), *(batches.run_id(batch.id, index) for index in indexes)]
-        return [*batch.table_ids(), *self.runs_of(batch)] if batch.packed else []
+            stages, first, end = backlog.stages, Stage.ADMITTED, Stage.DELETED
+            indexes = (index for index in indexes if index >= batch.runs or first <= stages[index] < end)
+        deleted = self.deleted_runs(batch.id)
+        return [batches.run_id(batch.id, index) for index in indexes if index not in deleted]
 
     def is_table(self, log: str) -> bool:
         """Of a committed log."""
@@ -224,6 +227,8 @@ class BatchRecords:
                 self.tombstones.discard(batches.rows_tombstone(batch))
             else:
                 self.tombstones.add(batches.rows_tombstone(batch))
+                if entry.rows_days is not None:
+                    self.keep_marks.add_expiry(batches.rows_tombstone(batch))
             if entry.was_found:  # its runs may have come further than the directory has seen
                 self.backlogs.pop(batch, None)
                 self.pauses.pop(batch, None)
@@ -247,6 +252,8 @@ class BatchRecords:
         if entry.is_inferred:
             return
         if not (self.batches[batch.id].packed or self._seemingly_deleted(batch.id)):
+            if entry.retention_days is not None and batch.id not in self.tombstones:
+                self.keep_marks.add_expiry(batch.id)
             self.tombstones.add(batch.id)
         elif entry.index is not None:
             self.tombstones.add(batches.run_id(batch.id, entry.index))
@@ -284,8 +291,7 @@ class BatchRecords:
             self.kept[batch] = act
         else:
             del self.kept[batch]
-        self._keep_changes[batch] = change = self._keep_changes.get(batch, 0) + 1
-        self.keep_marks.add(batches.keep_mark(batch, change))
+        self.keep_marks.add_keep(batch)
 
     def _spares(self, batch: str, days: float | None, setting: float | None) -> bool:
         """Whether an entry is void that a retention of so many days has brought about."""

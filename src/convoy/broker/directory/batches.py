@@ -7,8 +7,9 @@ import msgspec
 import zstandard
 from msgspec import Raw, Struct, field, structs
 
+from convoy.scenario.model.within import Within
+
 _ID = re.compile(r"(b[0-9a-f]{10})(?:-([1-9][0-9]{0,5}))?")
-_KEEP_MARK = re.compile(r"(b[0-9a-f]{10})\.keep-([1-9][0-9]*)")
 
 
 class Slot(Struct, frozen=True, array_like=True):
@@ -22,6 +23,7 @@ class Slot(Struct, frozen=True, array_like=True):
     has_rules: bool = False  # checks or figures
     memory_bytes: int = 0  # that it takes on its master
     loops: tuple[tuple[str, int], ...] = ()  # see `distances.Loops`
+    coupling: Within | None = None
 
     @property
     def models(self) -> dict[str, str]:
@@ -83,6 +85,11 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
         return _unpack(self.packed)
 
     @property
+    def logs(self) -> int:
+        """How many it may have."""
+        return self.runs + self.tables + self.parts
+
+    @property
     def has_older_digest(self) -> bool:
         """Earlier releases read or hashed scenarios otherwise. Only their details lack "readers"."""
         keys = msgspec.msgpack.decode(zstandard.decompress(self.packed), type=dict[str, Raw])
@@ -132,17 +139,6 @@ def run_id(batch: str, index: int) -> str:
 def rows_tombstone(batch: str) -> str:
     """Names a batch's expired rows in an archive. The tombstone of a deleted run or batch is its id."""
     return f"{batch}.rows"
-
-
-def keep_mark(batch: str, change: int) -> str:
-    """Names a change of a batch's `keep` in an archive. Odd ones begin a keep, and even ones end it."""
-    return f"{batch}.keep-{change}"
-
-
-def split_keep_mark(name: str) -> tuple[str, int] | None:
-    """The reverse of `keep_mark`."""
-    found = _KEEP_MARK.fullmatch(name)
-    return (found[1], int(found[2])) if found else None
 
 
 def split(name: str) -> tuple[str, int | None]:

@@ -17,7 +17,7 @@ from convoy.broker.directory.offer_store import OfferStore, Version
 from convoy.broker.directory.state import Directory
 from convoy.broker.directory.statements import Statements
 from convoy.errors import Refused
-from convoy.scenario.model import limits, platforms
+from convoy.scenario.model import limits, own_models, platforms
 from convoy.scenario.model.interface import Interface
 from convoy.text import quoted
 from convoy.wire.messages.access_policy import EVERYONE, Names, Terms, narrowed
@@ -171,9 +171,9 @@ class Catalogue:
         self._builds = {version: self._builds[version] for version in held if version in self._builds}
 
     def _offered_first(self, models: Iterable[str]) -> Iterator[tuple[str, catalogue_limit.Versions]]:
-        """With the versions that are worth remembering."""
+        """With the versions that are worth remembering. A customer's own model is known only while hosted."""
         for model in sorted(models, key=lambda model: (model not in self._current, model)):
-            if versions := self.versions(model):
+            if not own_models.is_own(model) and (versions := self.versions(model)):
                 yield model, versions[:_REMEMBERED_VERSIONS]
 
     def forget_unoffered(self, supplier: str) -> None:

@@ -2,6 +2,7 @@
 
 A closing is terms that hold for a subject on all the supplier's hosts. A subject is a model, or one of its
 builds as `MODEL/SHA256`. Only two acts lift a closing: an edit of the file that made it, and `reopen`.
+A new cluster inherits the closings of the one before it, from its stores and from each host that moves.
 """
 
 from collections import Counter
@@ -10,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec import msgpack, structs
 
-from convoy.wire.messages.access_policy import Position, Statement, Terms, model_of, unlimited
+from convoy.wire.messages.access_policy import Position, Shared, Statement, Terms, model_of, unlimited
 
 # Of the subjects that no host has any more, the newest are kept. One that is forgotten is not opened by that:
 # no host serves a build from the vault that has no closing.
@@ -48,6 +49,7 @@ class Closings:
         self._unheld: dict[str, int] = {}  # the other subjects, oldest first, with their sizes in bytes
         self._left: dict[str, Statement] = {}  # by host that has gone: its last terms and builds
         self._alike: dict[bytes, Statement] = {}  # those by their encoding, as a pool's hosts say the same
+        self._inherited: set[tuple[str, Closing]] = set()  # with their subjects, whether lifted since or not
 
     @property
     def lasting(self) -> list[str]:
@@ -56,6 +58,26 @@ class Closings:
 
     def terms_of(self, subject: str) -> list[Terms]:
         return list(dict.fromkeys(each.terms for each in self.by_subject.get(subject, ())))
+
+    def shared(self) -> list[Shared]:
+        """All that are in force."""
+        hosts: dict[tuple[str, Terms], list[str]] = {}
+        for subject, made in self.by_subject.items():
+            for host, terms in made:
+                hosts.setdefault((subject, terms), []).append(host)
+        return [Shared(*key, tuple(names)) for key, names in hosts.items()]
+
+    def inherit(self, closings: Iterable[Shared]) -> None:
+        """Each counts once, so a host that moves late brings back none that was lifted here."""
+        for each in closings:
+            for host in each.hosts:
+                if (key := (each.model, Closing(host, each.terms))) not in self._inherited:
+                    self._inherited.add(key)
+                    self.close(each.model, host, each.terms)
+                    self._unheld.pop(each.model, None)  # a host that has yet to move may hold it
+
+    def brought_in(self, host: str, statement: Statement) -> tuple[Shared, ...]:
+        return () if host in self.statements else statement.brought
 
     def new_in(self, host: str, statement: Statement) -> Iterator[tuple[str, Terms]]:
         """The closings that a statement makes. One that it only repeats may have been lifted since."""
@@ -83,6 +105,7 @@ class Closings:
 
     def take(self, host: str, statement: Statement) -> None:
         """Closes first, so that a build which is replaced opens with nothing that this statement lifts."""
+        self.inherit(self.brought_in(host, statement))
         before = self.statements.get(host, Statement(0, {}))
         changes, new = dict(_changes(before, statement)), list(self.new_in(host, statement))
         replaced = set(filter(changes.get, statement.builds)) - self._said_before_leaving(host, statement)

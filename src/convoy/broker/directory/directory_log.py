@@ -1,6 +1,5 @@
 """Following the directory's log, and adding to it from any broker."""
 
-import logging
 from collections.abc import Callable
 
 import msgspec
@@ -11,6 +10,7 @@ from convoy.broker.base.peers import Peers
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.base.tasks import Future, Signal, Tasks
 from convoy.broker.directory.entries import (
+    Admitted,
     AnyEntry,
     Effect,
 )
@@ -19,8 +19,6 @@ from convoy.errors import Refused, Unavailable
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY, START
 from convoy.wire.messages.peers import Propose
-
-log = logging.getLogger(__name__)
 
 ENTRY_KIND = 32  # apart from the log's own kinds, and from those of runs
 _READ_BYTES = 1 << 20
@@ -72,7 +70,9 @@ class DirectoryLog:
                     return []  # it might misread the rest, and its broker is about to end
                 self._directory.epoch = record.epoch
                 entry = _decode(record.data)
-                if effect := self._directory.apply(record.index, entry):
+                effect = self._directory.apply(record.index, entry)
+                # A start meets every batch as new, and then looks at all its runs, admitted by now or not.
+                if effect and (before or not isinstance(effect, Admitted)):
                     effects.append(effect)
                 if self._directory.brokers_version == record.index:
                     self.brokers_position = record.epoch, record.index

@@ -12,7 +12,7 @@ from convoy.broker.base.topology import Topology
 from convoy.broker.directory.backlog import Moves
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.outcomes import Claim, Outcome
-from convoy.wire.messages.access_policy import Statement
+from convoy.wire.messages.access_policy import Shared, Statement
 from convoy.wire.messages.requests import Act
 from convoy.wire.messages.seating import SeatChange
 from convoy.wire.trust.identity import Identity, InvitedRole
@@ -109,6 +109,13 @@ class Stated(Entry, frozen=True):
     host: str
     statement: Statement
     revocations: int | None = None  # how many its proposer knew of; a later one of the sender voids it
+
+
+class Inherited(Entry, frozen=True):
+    """A supplier's closings in the cluster from which this one was recovered."""
+
+    supplier: str
+    closings: tuple[Shared, ...]
 
 
 class Abandoned(Entry, frozen=True):
@@ -327,7 +334,7 @@ Effect = (
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
     | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | HostLeft | GenerationBegun
     | Admitted | LogsFound | Paused | ShareSet | Seated | Kept | Archived | TokenMade | TokenRevoked
-    | BrokersLost | LogsLost
+    | BrokersLost | LogsLost | Inherited
     | TakenIn | ArchiveRead | Booted
 )  # fmt: skip
 

@@ -6,8 +6,9 @@ from dataclasses import dataclass, field
 
 from msgspec import MsgspecError, msgpack, structs
 
+from convoy.broker.base import own_hosts
 from convoy.errors import Refused
-from convoy.scenario.model import limits
+from convoy.scenario.model import limits, own_models
 from convoy.scenario.model.interface import Interface
 from convoy.text import quoted
 from convoy.wire.link.parcels import decode_if_it_fits
@@ -123,7 +124,7 @@ class OfferStore:
     def answer(self, supplier: str, host: str) -> OfferHeard:
         account = self._accounts.setdefault(host, _Account(supplier))
         lacking, account.lacking = account.lacking, []
-        return OfferHeard(lacking, SUPPLIER_BYTES - self._stocks[supplier].used_bytes)
+        return OfferHeard(lacking, _quota_bytes(supplier) - self._stocks[supplier].used_bytes)
 
     def forget(self, host: str) -> None:
         if account := self._accounts.pop(host, None):
@@ -133,13 +134,17 @@ class OfferStore:
         """Gives why it is left out, if it is. What came earlier for its build no longer counts either way."""
         if interface.supplier != account.supplier:
             raise Refused(f"a host of {account.supplier} offered a model of {quoted(interface.supplier)}")
+        if own_models.is_own(account.supplier) and not held:
+            own_hosts.require_private(interface)
         stock = self._stocks[account.supplier]
         account.latest.pop(build_of(interface), None)
         try:
             held = held or _judged(stock, interface)
             if held not in account.held:
                 total_bytes = stock.used_bytes + held.cost_bytes
-                limits.require(total_bytes, SUPPLIER_BYTES, "bytes of offers on all one supplier's hosts")
+                limits.require(
+                    total_bytes, _quota_bytes(account.supplier), "bytes of offers on all one supplier's hosts"
+                )
                 stock.used_bytes, stock.held[held.version] = total_bytes, held
                 held.hosts += 1
                 account.held.add(held)
@@ -157,6 +162,10 @@ class OfferStore:
             stock.used_bytes -= held.cost_bytes
             if not held.hosts:
                 del stock.held[held.version]
+
+
+def _quota_bytes(supplier: str) -> int:
+    return own_hosts.OFFER_BYTES if own_models.is_own(supplier) else SUPPLIER_BYTES
 
 
 def _decoded(data: bytes) -> Interface:

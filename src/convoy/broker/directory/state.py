@@ -29,6 +29,7 @@ from convoy.broker.directory.entries import (
     Enrolled,
     GenerationBegun,
     HostLeft,
+    Inherited,
     Invited,
     Kept,
     Location,
@@ -96,7 +97,11 @@ class Directory(BatchRecords):
         ):
             return None
         if effect is not None:
+            self.keep_marks.cause = entry.claim.id if isinstance(entry, Decided) else str(index)
+            retention = self.retention_in_force, self.rows_days
             self._take_effect(effect)
+            if retention != (self.retention_in_force, self.rows_days):
+                self.keep_marks.add_retention()
         return effect
 
     def _decide(self, entry: Decided) -> Effect | None:
@@ -158,6 +163,8 @@ class Directory(BatchRecords):
                 self.suppliers.add_model(entry)
             case Stated():
                 self.suppliers.take_statement(entry)
+            case Inherited():
+                self.suppliers.inherit(entry)
             case Invited():
                 self.identities.invite(entry)
             case Withdrawn():

@@ -80,17 +80,15 @@ class Statements:
         self._follow_directory()
         if supplier not in self._in_force:
             closings = self._saved(supplier)
-            hosts: dict[tuple[str, Terms], list[str]] = {}
-            for subject, made in closings.by_subject.items():
-                for host, terms in made:
-                    hosts.setdefault((subject, terms), []).append(host)
-            saved = [Shared(*key, tuple(names[:_NAMED_HOSTS])) for key, names in hosts.items()]
+            saved = [Shared(each.model, each.terms, each.hosts[:_NAMED_HOSTS]) for each in closings.shared()]
             unsaved = [
                 Shared(subject, terms, (host,))
                 for host, statement in self._unsaved(supplier).items()
                 for subject, terms in closings.new_in(host, statement)
                 if subject not in statement.recorded  # else this directory lags, and it may have been lifted
             ]
+            for host, statement in self._unsaved(supplier).items():
+                unsaved += closings.brought_in(host, statement)
             files = sorted({file for each in closings.statements.values() for file in each.files or ()})
             self._in_force[supplier] = _InForce(saved, unsaved, by_subject([*saved, *unsaved]), files)
         return self._in_force[supplier]

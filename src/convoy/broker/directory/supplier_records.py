@@ -6,6 +6,7 @@ from convoy.broker.directory import catalogue_limit, early_closings, overridden
 from convoy.broker.directory.closings import Closings
 from convoy.broker.directory.entries import (
     GenerationBegun,
+    Inherited,
     ModelKnown,
     Stated,
 )
@@ -55,6 +56,9 @@ class SupplierRecords:
             self._generation = entry.generation
             for supplier in self.closings:
                 overridden.hold_all(self._closings_to_change(supplier))
+
+    def inherit(self, entry: Inherited) -> None:
+        self._closings_to_change(entry.supplier).inherit(entry.closings)
 
     def take_statement(self, entry: Stated) -> None:
         supplier, host, revision = entry.supplier, entry.host, entry.statement.revision

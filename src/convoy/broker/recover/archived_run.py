@@ -12,6 +12,7 @@ from convoy.broker.archive.files import Members, Part
 from convoy.broker.archive.shelf import Shelf
 from convoy.broker.runs.log_copy import Content
 from convoy.wire.formats.records import Kind
+from convoy.wire.messages.peers import LAST_SPAN
 
 _CACHED_FILES = 8  # neighbouring runs share a file of each part
 
@@ -65,7 +66,10 @@ class ArchivedRun:
         exchange = list(self._batch.members("exchange", self._number))
         if exchange and None not in exchange:
             (_, head), *parts = filter(None, exchange)
-            yield from ((Kind.EXCHANGE_PART, place - 1, data) for place, data in parts)
+            for place, data in parts:
+                yield (
+                    (Kind.ACCEPTED, 0, data) if place == LAST_SPAN else (Kind.EXCHANGE_PART, place - 1, data)
+                )
             yield Kind.EXCHANGE, 0, head
         for last_step, block in filter(None, self._batch.members("rows", self._number)):
             yield Kind.ROWS, last_step, block

@@ -3,6 +3,7 @@
 A batch counts if any of them has it, even among records that it does not know to be saved. A deletion or a
 cancellation counts only once it is known to be saved, since it takes something away. It then counts from any
 store, with one exception: in a cluster that 0.6.0 overrode, the later history decides for its own batches.
+In the same way a supplier's closing counts if any of them has it, unless that one has saved its lifting.
 """
 
 from collections.abc import Sequence
@@ -11,10 +12,11 @@ from dataclasses import dataclass, field
 from msgspec import msgpack
 
 from convoy.broker.directory.batches import Batch
-from convoy.broker.directory.entries import AnyEntry, Cancelled, Deleted, TakenIn
+from convoy.broker.directory.entries import AnyEntry, Cancelled, Deleted, Inherited, TakenIn
 from convoy.broker.directory.state import Directory
 from convoy.broker.recover.replicas import Replica, Replicas, Store
 from convoy.log.model import DIRECTORY, FIRST_USER_KIND
+from convoy.wire.messages.access_policy import Shared
 from convoy.wire.messages.requests import Act
 
 _OVERRIDE_EPOCHS = 1 << 32  # each override up to 0.6.0 raised the epochs to a further multiple of this
@@ -47,6 +49,7 @@ class History:
     founding: int  # the epoch of its first record, which is random
     overrides: int
     batches: dict[str, Known] = field(default_factory=dict)
+    closings: dict[str, dict[Shared, None]] = field(default_factory=dict)  # by supplier
     has_gaps: bool = False  # records that are intact in no store
 
 
@@ -67,7 +70,13 @@ def _replay(replicas: Replicas, branch: Replica) -> History:
     def known(batch: str) -> Known:
         return history.batches.setdefault(batch, Known())
 
+    def note_closings() -> None:
+        for supplier, closings in directory.suppliers.closings.items():
+            history.closings.setdefault(supplier, {}).update(dict.fromkeys(closings.shared()))
+
     for index in range(1, head.length + 1):
+        if index > saved:
+            note_closings()
         if (record := replicas.record(branch, index)) is None:
             history.has_gaps = True
         elif record.kind >= FIRST_USER_KIND:
@@ -79,10 +88,15 @@ def _replay(replicas: Replicas, branch: Replica) -> History:
                     known(entry.batch).deletions.setdefault(entry.index, entry.act)
                 case Cancelled() as entry if index <= saved:
                     known(entry.batch).cancellations.setdefault(entry.index, entry.act)
+    note_closings()
     for name, each in history.batches.items():
         each.kept, each.paused = directory.kept.get(name), directory.pauses.get(name)
         each.was_archived = name in directory.seals
     return history
+
+
+def closings(histories: Sequence[History]) -> list[Inherited]:
+    return [Inherited(name, tuple(each)) for history in histories for name, each in history.closings.items()]
 
 
 def merge(histories: Sequence[History]) -> dict[str, Known]:

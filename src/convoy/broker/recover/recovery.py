@@ -80,7 +80,7 @@ class Recovery:
         sources, report = self._sources, self._report
         if sources.archived and not self._archives:
             raise Refused("archived batches are copied into the new cluster's archive; give it an `archive`")
-        known, entries, customers = dict(sources.known), list[Effect](), set[str]()
+        known, entries, customers = dict(sources.known), list[Effect](sources.closings), set[str]()
         for name in sorted(sources.logs.keys() | sources.unreadable):
             known.setdefault(name, Known())
         for done, (name, each) in enumerate(sorted(known.items(), key=_age)):

@@ -11,6 +11,7 @@ from convoy.broker.archive import contents
 from convoy.broker.archive.contents import Contents, Found
 from convoy.broker.archive.shelf import Shelf, clusters_in
 from convoy.broker.directory import batches
+from convoy.broker.directory.entries import Inherited
 from convoy.broker.recover import old_directory
 from convoy.broker.recover.old_directory import History, Known
 from convoy.broker.recover.replicas import Store
@@ -37,6 +38,7 @@ class Sources:
     notes: list[str]
     doubtful: list[Store]  # whose directory has records that are intact nowhere
     unclaimed: set[str]  # early batches that were left out, as they may be another cluster's
+    closings: list[Inherited]
 
 
 def gather(
@@ -48,7 +50,8 @@ def gather(
     """`clusters` names the folders to read in the archives. With `mix`, sources need not be related."""
     histories = old_directory.read(stores)
     notes, doubtful = [*_notes(stores, histories)], [s for h in histories if h.has_gaps for s in h.stores]
-    sources = Sources(stores, [], old_directory.merge(histories), {}, {}, set(), notes, doubtful, set())
+    known, closings = old_directory.merge(histories), old_directory.closings(histories)
+    sources = Sources(stores, [], known, {}, {}, set(), notes, doubtful, set(), closings)
     signs = {store.name: {store.cluster} - {""} for store in stores}
     for store in stores:
         for batch, index in map(batches.split, store.logs()):
@@ -59,6 +62,7 @@ def gather(
         for store in history.stores:
             signs[store.name].update([str(history.founding)], history.batches)
     chosen = _shelves(archives, clusters or {each.cluster for each in stores} - {""}, sources)
+    tombstones = set[str]()
     for cluster, shelves in chosen.items():
         held = contents.read(shelves)
         writers = sorted({each.index.cluster for each in held.batches.values()} - {""})
@@ -76,10 +80,13 @@ def gather(
                 sources.unclaimed.add(held.batches.pop(batch).batch.id)
         sources.shelves += shelves
         _take(held, sources)
+        tombstones |= held.tombstones
         sources.notes.append(f"Batches in the archive of cluster {cluster}: {len(held.batches):,}.")
         signs[f"the archive of cluster {cluster}"] = {cluster, *held.batches, *held.tombstones}
     if not mix:
         _require_related(signs)
+    for batch in sources.archived.keys() - tombstones:
+        _undo_expiry(sources.known[batch])
     return sources
 
 
@@ -134,12 +141,16 @@ def _take(held: Contents, sources: Sources) -> None:
         (known := sources.known.setdefault(name, Known())).offer(found.batch)
         if name in held.kept:
             known.kept = known.kept or Act("somebody", found.batch.submitted_at)
-            if (act := known.deletions.get(None)) and act.by == BY_RETENTION:
-                del known.deletions[None]  # by brokers that had forgotten the keep
     for batch, index in map(batches.split, sorted(held.tombstones)):
         if batch:  # or else it is for expired rows, and has decided which index was found
             sources.known.setdefault(batch, Known()).deletions.setdefault(index, None)
     sources.unreadable.update(held.unreadable)
+
+
+def _undo_expiry(known: Known) -> None:
+    """For a batch that the archives do not give up. The stores may have forgotten why it is to be kept."""
+    if (act := known.deletions.get(None)) and act.by == BY_RETENTION:
+        del known.deletions[None]
 
 
 def _require_related(signs: dict[str, set[str]]) -> None:

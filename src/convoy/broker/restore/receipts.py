@@ -19,6 +19,7 @@ _PURPOSE = b"convoy receipt\n"
 _FOUNDING = "first record"  # in a log's place: the position of the directory's first record
 _RUNS = 32  # on a receipt. A disk that is old lacks the newest records, so those are evidence enough.
 _OTHER_RUNS = 4  # whichever suppliers they have, since theirs may be away when the brokers are restored
+_UNMASKED_RUNS = 10_000
 
 Withholds = Callable[[str], bool]  # whether this host must get no receipt just now
 
@@ -141,11 +142,21 @@ class ReceiptBook:
     def _unmask(self, name: str) -> str:
         if name.startswith("#") and not self._unmasked:
             known, self._masks = self._masks, {}
-            for log in self._logs.names():
+            newest = self._newest_batches()
+            for log in self._logs.names(lambda shelf: shelf.family in newest):
                 if log in known or self._cluster.directory.fate(log) == "committed":
                     self._masks[log] = known.get(log) or self._mask(log)
                 self._unmasked[self._masks.get(log) or self._mask(log)] = log
         return self._unmasked.get(name, name)
+
+    def _newest_batches(self) -> set[str]:
+        """Of ended runs, only theirs are unmasked. A restore loses records of runs that were under way."""
+        found, runs = set(), 0
+        for batch in reversed(self._cluster.directory.batches.values()):
+            if (runs := runs + batch.runs) > _UNMASKED_RUNS:
+                break
+            found.add(batch.id)
+        return found
 
     def _is_replaced(self, saved: Saved) -> bool:
         """Whether the directory has saved another record under the same epoch and index."""

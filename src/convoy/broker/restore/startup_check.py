@@ -19,6 +19,7 @@ from convoy.broker.cluster.context import Cluster
 from convoy.errors import Unavailable
 from convoy.log.model import DIRECTORY
 from convoy.master.placement.host import Host
+from convoy.scenario.model import own_models
 from convoy.text import listed
 from convoy.wire.messages.peers import GetDoubt, StartupState
 from convoy.wire.messages.receipts import Receipts
@@ -84,7 +85,8 @@ class StartupCheck:
         return self._state != "sure" or self._is_alone()
 
     def _hosts_on_call(self) -> Iterator[Host]:
-        return (host for host in self._cluster.masters.hosts if host.connected and not host.rests)
+        hosts = (host for host in self._cluster.masters.hosts if not own_models.is_own(host.name))
+        return (host for host in hosts if host.connected and not host.rests)
 
     @property
     def has_lasting_doubt(self) -> bool:
@@ -109,8 +111,11 @@ class StartupCheck:
             self._abstaining.add(host)
 
     def withholds(self, host: str) -> bool:
-        """Whether it must get no receipt: one that has lost its own would then vouch with ours."""
-        return self._state == "unproven" and host not in self._heard
+        """Whether it must get no receipt: one that has lost its own would then vouch with ours.
+
+        A customer's own host never gets one, as they tell of other companies' runs.
+        """
+        return own_models.is_own(host) or (self._state == "unproven" and host not in self._heard)
 
     def may_know(self, host: str) -> bool:
         """Whether its terms may be saved. A new or early host would then be waited for, with no receipts."""

@@ -7,6 +7,7 @@ from convoy.broker.archive.reader import Archive
 from convoy.errors import Refused
 from convoy.wire.formats import blocks
 from convoy.wire.formats.records import Kind
+from convoy.wire.messages.peers import LAST_SPAN
 
 _PAGE_BYTES = 256 << 10
 
@@ -37,13 +38,16 @@ class ArchivedLog:
         if kind == Kind.ROWS:
             page = await self._archive.rows(self._run, mark, _PAGE_BYTES)
             return [(blocks.steps(block)[-1], block) for block in page.blocks]
+        if kind == Kind.ACCEPTED:
+            span = await self._archive.exchange(self._run, LAST_SPAN)
+            return [] if span is None else [(mark, span)]
         data = await self._archive.exchange(self._run, 0 if kind == Kind.EXCHANGE else mark + 1)
         if data is None and (await self._archive.rows(self._run, 0, 1)).blocks:
             raise Refused("the archive lacks the run's initial values, which earlier releases did not keep")
         return [] if data is None else [(mark, data)]
 
     def last(self, kind: int) -> tuple[int, bytes] | None:
-        """Of a kind that has one record at most."""
+        """Of a kind of which an archive has one record at most."""
         return next(iter(self.read(kind, 0, 1)), None)
 
     def read(self, kind: int, from_mark: int, limit_bytes: int) -> list[tuple[int, bytes]]:

@@ -2,9 +2,11 @@
 
 from collections import Counter, deque
 from collections.abc import Callable
+from itertools import takewhile
 
 from convoy.broker.base.replica_placement import Placer
 from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.batches import Batch, DiskUse
 from convoy.log.model import DIRECTORY
 from convoy.wire.formats.records import Kind
 
@@ -12,9 +14,10 @@ LUMPS = 500  # in which waiting runs are tried on the disks
 _LUMPS_A_SLICE = 200
 _LOOKUPS_A_SLICE = 500
 _MEASURES_A_SLICE = 200
-_USABLE_SHARE = (
-    0.97  # of a disk's free bytes; the rest is for the store's own, and for the entry that deletes
-)
+# Of a disk's free bytes. The rest is for the store's own use, and for the entry that deletes a run.
+_USABLE_SHARE = 0.97
+_DAY_S = 86_400
+_PACE_DAYS, _WARNING_DAYS = 7, 14  # a week's batches give the pace at which the disks fill
 
 
 def placer(cluster: Cluster) -> Placer:
@@ -46,6 +49,32 @@ async def placer_beside_waiting_runs(cluster: Cluster) -> Placer:
     return trial.for_what_is_left()
 
 
+def filling_note(cluster: Cluster, use: DiskUse) -> str | None:
+    """For a batch that is being accepted: how many nights the disks will last, if those are few.
+
+    Sizes are without compression, so it errs on the early side.
+    """
+    directory, now_s = cluster.directory, cluster.unix_s()
+
+    def is_held(batch: Batch) -> bool:
+        return bool(batch.packed) and batch.id not in directory.seals
+
+    since_s, batches = now_s - _PACE_DAYS * _DAY_S, directory.batches.values()
+    recent = list(filter(is_held, takewhile(lambda batch: batch.submitted_at > since_s, reversed(batches))))
+    used_bytes = use.most_bytes + sum(batch.disk_use.most_bytes for batch in recent if batch.disk_use)
+    days = 1 + round(max(now_s - recent[-1].submitted_at, 0) / _DAY_S) if recent else 1
+    if not use.most_bytes or (nights := use.spare_bytes * days // used_bytes) >= _WARNING_DAYS:
+        return None
+    oldest_s = next((b.submitted_at for b in batches if is_held(b) and b.id not in directory.kept), now_s)
+    if (kept_days := directory.retention_in_force) and kept_days - (now_s - oldest_s) / _DAY_S < nights:
+        return None  # by then the retention frees a night for each that comes
+    left = f"{nights} more night{'s' * (nights != 1)}"
+    return (
+        f"at this week's pace, the brokers' disks may be full after {left}; "
+        "delete old batches with `convoy delete`, or have the operator add an archive or disks"
+    )
+
+
 class DiskBudget:
     """Counts each committed batch's runs, and founds those of their logs that this broker lacks."""
 
@@ -57,6 +86,7 @@ class DiskBudget:
         self._name = cluster.name
         self._logs = cluster.logs
         self._directory = cluster.directory
+        self._unshelved_logs = cluster.unshelved_logs
         self._tasks = cluster.tasks
         self._new_batches: deque[str] = deque()
         self._unwritten_bytes: dict[str, int] = {}  # of the unended runs held here
@@ -68,6 +98,8 @@ class DiskBudget:
 
     def take(self, run: str) -> None:
         """Of a committed run that has been admitted, or a table."""
+        if self._logs.is_shelved(run):
+            return
         if not self._logs.ended(run) and self._directory.log_fate(run) == "committed":
             _, slot = self._directory.slot(run)
             if self._name in slot.members:
@@ -79,7 +111,7 @@ class DiskBudget:
         """A few runs at a time, as a broker that starts goes through every batch that there is."""
         while self._new_batches:
             if batch := self._directory.batches.get(self._new_batches[0]):
-                await self._tasks.sliced(self._directory.logs_of(batch), _LOOKUPS_A_SLICE, self.take)
+                await self._tasks.sliced(self._unshelved_logs(batch), _LOOKUPS_A_SLICE, self.take)
             await self._tasks.pause()
             self._new_batches.popleft()
         self.counted_batches = len(self._directory.batches)
@@ -101,7 +133,7 @@ class DiskBudget:
             self.promise(run, unwritten_bytes)
 
         await self._tasks.sliced(list(self._unwritten_bytes), _MEASURES_A_SLICE, measure)
-        return len(self._logs.names()) - self._logs.holds(DIRECTORY)
+        return len(self._logs.awake()) + self._logs.shelved_counts().total() - self._logs.holds(DIRECTORY)
 
     def promise(self, run: str, size_bytes: int) -> None:
         self.promised_bytes += size_bytes - self._unwritten_bytes.get(run, 0)

@@ -8,22 +8,23 @@ from functools import cache, partial
 
 import msgspec
 
-from convoy.broker.base.tasks import Future, Signal
+from convoy.broker.base.tasks import Signal
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.batches import split
 from convoy.broker.restore.receipts import ReceiptBook
 from convoy.broker.runs import successors
+from convoy.broker.runs.branches import Branches
 from convoy.broker.runs.disk_budget import DiskBudget
+from convoy.broker.runs.empty_logs import EmptyLogs
 from convoy.broker.runs.memory_budget import Claim, MemoryBudget, Rest
 from convoy.broker.runs.reading import Reader
 from convoy.broker.runs.run_log import OneLog
 from convoy.broker.runs.status import outline
 from convoy.broker.runs.table_store import Missing, TableStore
 from convoy.errors import Refused, Unavailable
-from convoy.master.report import COMPUTED_ONCE
 from convoy.master.runlog import Unreadable, saved_places
-from convoy.master.saved_status import fill_from_log
+from convoy.master.saved_status import end_record, fill_from_log
 from convoy.wire.formats.records import Job, Kind
 from convoy.wire.formats.shared_tables import without_shared
 from convoy.wire.messages.peers import Store
@@ -33,7 +34,6 @@ log = logging.getLogger(__name__)
 
 STORE_S = 3.0
 _RETRY_S = 0.5
-_GATHERING_S = 0.03  # so that runs which were admitted together put one question to the directory's master
 _REST_S = 15.0  # a stalled run that lost its room would otherwise take it straight back
 _STRANDED_S = 5.0  # a host that only starts again is back by then, and a batch keeps one platform
 _LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover must not take many
@@ -60,20 +60,19 @@ class LocalRuns:
         self.room.shares = cluster.masters.shares
         self.tables = TableStore(cluster)
         self.reader = Reader(cluster.logs, cluster.tasks, self.epochs)
+        self.branches = Branches(cluster, self.epochs, self._look_at)
         self._disk_budget = disk_budget
         self._receipts = receipts
         self._cluster = cluster
-        self._name = cluster.name
         self._logs = cluster.logs
         self._masters = cluster.masters
         self._directory = cluster.directory
         self._directory_log = cluster.directory_log
         self._tasks = cluster.tasks
         self._unix_s = cluster.unix_s
-        self._arriving: dict[
-            str, tuple[bytes, set[str]]
-        ] = {}  # a job to save, and what its Store still lacks
-        self._appended: set[str] = set()  # logs given a first record in this epoch
+        # By run: a job to save, and the runs that its Store still lacks.
+        self._arriving: dict[str, tuple[bytes, set[str]]] = {}
+        self._empty = EmptyLogs(cluster, self.tables, self._end_without_job)
         self._ending: set[str] = set()  # logs without a run to lead, being ended in this epoch
         self._awaiting: dict[tuple[str, int], list[str]] = {}  # by run and epoch: who has its shared tables
         self._stranded_since_s: dict[str, float] = {}  # of the runs that need new platforms
@@ -81,7 +80,6 @@ class LocalRuns:
         self._pause_indexes: dict[str, int] = {}  # of the records written in this epoch for unled runs
         self._queued_leads = self._slice_bytes = 0
         self._due: dict[str, None] = {}
-        self._gathering: Future[None] | None = None  # of empty logs
         self._progress = Signal(cluster.tasks)
 
     # Events
@@ -93,7 +91,8 @@ class LocalRuns:
 
     def deposed(self, run: str) -> None:
         self.epochs.pop(run, None)
-        self._appended.discard(run)
+        self.branches.waiting.pop(run, None)
+        self._empty.filling.discard(run)
         self._ending.discard(run)
         self._pause_indexes.pop(run, None)
         self._job_marks.pop(run, None)
@@ -174,6 +173,8 @@ class LocalRuns:
             )
         except Unreadable:
             return None
+        if child := self.branches.waiting.get(run):  # any drafts may yet be void
+            status.start_from, status.computed_step = child.branch, -1
         return status
 
     def saved(self, run: str, index: int) -> None:
@@ -213,7 +214,7 @@ class LocalRuns:
         """End those of the batch's runs that are led here, and that the directory has as cancelled."""
         if runs := [run for run in self.led if run.startswith(batch) and self._directory.cancellation(run)]:
             self._tasks.spawn(self.cancel(runs))
-        waiting = (run for run in self.room.waiting if run.startswith(batch))
+        waiting = (run for run in (*self.room.waiting, *self.branches.waiting) if run.startswith(batch))
         self._look_at([run for run in waiting if self._directory.cancellation(run)])
 
     def discard(self, runs: Sequence[str]) -> None:
@@ -266,66 +267,20 @@ class LocalRuns:
             is_open = fate == "committed" and self._directory.stage(run) >= Stage.OPEN
             if is_newest and is_open and run in self.epochs and not self._logs.ended(run):
                 self._begin(run, record.data)
-        elif run in self.epochs and run not in self._appended:
+        elif run in self.epochs and run not in self._empty.filling:
             if run in self._arriving:
                 self._logs.append(run, Kind.JOB, 0, self._arriving[run][0])
-                self._appended.add(run)
+                self._empty.filling.add(run)
             elif fate == "committed":
-                self._appended.add(run)
-                self._tasks.spawn(self._fill(run, self.epochs[run]))
-
-    async def _fill(self, run: str, epoch: int) -> None:
-        """Its log is empty. Only a current directory can say that it has never had its job."""
-        directory, is_ours = self._directory, partial(self._is_ours, run, epoch)
-        while is_ours() and directory.stage(run) < Stage.OPEN:
-            if self._gathering is None or self._gathering.done:
-                self._gathering = self._tasks.sleep(_GATHERING_S)
-            await self._gathering
-            try:
-                await self._directory_log.catch_up()
-                if is_ours() and directory.stage(run) < Stage.ADMITTED:  # the directory has lost that
-                    self._appended.discard(run)
-                    return
-                if is_ours() and directory.stage(run) is Stage.ADMITTED:
-                    job = await successors.first_job(self._cluster, self.tables, run)
-                    if is_ours():
-                        self._logs.append(run, Kind.JOB, 0, job)
-                    return
-            except Unavailable:
-                await self._tasks.sleep(_RETRY_S)
-            except Refused as error:
-                if is_ours():
-                    self._end_without_job(run, f"{error}; submit the run again")
-                return
-        await self._end_lost(run, epoch)
-
-    async def _end_lost(self, run: str, epoch: int) -> None:
-        """Its log is empty, though its job was saved. Only giving up its brokers excuses that."""
-        is_ours = partial(self._is_ours, run, epoch)
-        while is_ours():
-            try:
-                await self._directory_log.catch_up()
-                break
-            except Unavailable:
-                await self._tasks.sleep(_RETRY_S)
-        if is_ours() and self._logs.was_rebuilt(run):
-            self._end_without_job(
-                run, "the run was lost with its brokers, as an operator accepted; submit it again"
-            )
-        elif is_ours():
-            log.error("a run was accepted, and its brokers have lost it", extra={"run": run})
-            self._logs.note_loss(
-                f"run {run} was accepted, and the brokers have lost it", self._logs.members(run)
-            )
+                self._empty.filling.add(run)
+                self._tasks.spawn(self._empty.fill(run, partial(self._is_ours, run, self.epochs[run])))
 
     def _is_ours(self, run: str, epoch: int) -> bool:
         is_led = self.epochs.get(run) == epoch and self._logs.leads(run)
         return is_led and self._directory.log_fate(run) == "committed"
 
     def _end_without_job(self, run: str, error: str) -> None:
-        end = outline(self._directory, run)
-        end.state, end.error, end.ended_at = "failed", error, self._unix_s()
-        self._end(run, msgspec.msgpack.encode(end))
+        self._end(run, end_record(outline(self._directory, run), "failed", error, self._unix_s()))
 
     def _begin(self, run: str, first_record: bytes) -> None:
         term = (run, self.epochs[run])
@@ -343,6 +298,9 @@ class LocalRuns:
         elif successors.awaits_rows(self._cluster, run):
             self._awaiting[term] = []
             self._tasks.spawn(self._inherit(*term))
+        elif self.branches.awaits_rows(run, first_record):
+            if self._directory.cancellation(run):
+                self._end_unled(run, "cancelled", None)
         elif not self._has_room(run):
             if self._directory.cancellation(run):
                 self._end_unled(run, "cancelled", None)
@@ -469,10 +427,7 @@ class LocalRuns:
 
     def _end_unled(self, run: str, state: State, error: str | None) -> None:
         if end := self.saved_status(run):
-            end.state, end.error, end.ended_at = state, error, self._unix_s()
-            if end.computed_step != end.saved_step:
-                end.notes.append(COMPUTED_ONCE)
-            self._end(run, msgspec.msgpack.encode(end))
+            self._end(run, end_record(end, state, error, self._unix_s()))
 
     def _end(self, run: str, data: bytes) -> None:
         self._logs.append(run, Kind.END, 0, data)
@@ -496,6 +451,9 @@ class LocalRuns:
     async def looked_at(self, runs: list[str]) -> None:
         """Waits a moment for those that are about to be led."""
         await self._progress.until(lambda: not any(run in self._due for run in runs), 1.0)
+
+    async def await_ends(self, runs: list[str], wait_s: float) -> bool:
+        return await self._progress.until(lambda: all(map(self._logs.ended, runs)), wait_s)
 
     def awaited_for_tables(self, run: str) -> list[str]:
         return self._awaiting.get((run, self.epochs.get(run, 0)), [])

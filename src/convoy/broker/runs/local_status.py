@@ -32,7 +32,8 @@ class Reporter:
         await self._held.looked_at(runs)
         if question.cancel:
             await self._held.cancel([run for run in runs if run in self._held.led])
-        ours = [run for run in runs if run in self._held.led or run in self._held.room.waiting]
+        in_hand = self._held.led, self._held.room.waiting, self._held.branches.waiting
+        ours = [run for run in runs if any(run in each for each in in_hand)]
         proven = await confirmed(self._logs, ours)
         findings = Findings({}, {})
         if question.cancel:
@@ -59,12 +60,17 @@ class Reporter:
         return findings
 
     def _status(self, run: str, brief: bool) -> RunStatus | None:
-        if not (claim := self._held.room.waiting.get(run)):
+        if not (claim := self._held.room.waiting.get(run)) and run not in self._held.branches.waiting:
             return self._masters.status(run, brief)
         if not (status := self._held.saved_status(run)):
             return None
-        is_queued = claim.is_new or self._held.is_placeless(run)
-        status.state, status.master = "queued" if is_queued else "stalled", self._name
+        status.master, status.units = self._name, {} if brief else status.units
+        if not claim:
+            self._held.branches.describe(status)
+            if act := self._directory.pauses.get(status.batch):
+                status.state, status.waiting_for, status.notes = "queued", [], [pause_note(act, status.batch)]
+            return status
+        status.state = "queued" if claim.is_new or self._held.is_placeless(run) else "stalled"
         rest, waits = self._held.room.rests.get(run), []
         if rest and rest.is_paused:
             status.state = "queued"
@@ -77,15 +83,14 @@ class Reporter:
         else:
             waits = [f"It waits for {claim.size_bytes / 1e6:,.0f} MB of memory on {self._name}."]
         status.notes = list(dict.fromkeys(waits + status.notes))
-        if brief:
-            status.units = {}
         return status
 
     def _own_up(self, status: RunStatus) -> None:
         """A supplier that other brokers hear is not what the run waits for. Its master's link is."""
-        if unheard := sorted(self._cluster.unheard_suppliers().intersection(status.waiting_for)):
+        unheard = self._cluster.unheard_suppliers().intersection(status.waiting_for)
+        if unheard := {supplier for supplier in unheard if self._masters.hosts.is_long_silent(supplier)}:
             status.waiting_for = sorted({*status.waiting_for, self._name}.difference(unheard))
             status.notes.append(
-                f"{self._name} is cut off from {', '.join(unheard)}, which other brokers hear. "
+                f"{self._name} is cut off from {', '.join(sorted(unheard))}, which other brokers hear. "
                 "It hands the run to one that hears all its suppliers."
             )

@@ -3,10 +3,12 @@
 import hashlib
 from collections import deque
 from collections.abc import Awaitable, Callable, Container
+from contextlib import suppress
+from functools import partial
 from typing import Any
 
-import msgspec
 import numpy as np
+from msgspec import msgpack
 from numpy.typing import NDArray
 
 from convoy.broker.base.tasks import Tasks
@@ -16,17 +18,20 @@ from convoy.broker.directory.directory_log import confirmed
 from convoy.broker.runs.run_log import OneLog
 from convoy.errors import Refused, Unavailable
 from convoy.log.logs import Logs
-from convoy.master.runlog import Unreadable, confirmed_step
+from convoy.master.runlog import ExchangeRecord, Unreadable, confirmed_step, joined_exchange
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.wire.formats.blocks import cut, unpack
 from convoy.wire.formats.records import Job, Kind
-from convoy.wire.messages.peers import ReadExchange, ReadInputs, ReadJob, ReadRows
+from convoy.wire.messages.peers import LAST_SPAN, ReadExchange, ReadInputs, ReadJob, ReadRows
 from convoy.wire.messages.requests import MAX_DIGEST_BYTES, Rows
 
 _DIGEST_BYTES_A_SLICE = 128 << 10  # packed
 _READ_S = 5.0
+_RETRY_S = 0.2
 _PAGE_BYTES = 256 << 10
+
+_Stored = ReadExchange | ReadJob | ReadRows
 
 
 def members_of(cluster: Cluster, run: str) -> tuple[str, ...]:
@@ -42,7 +47,7 @@ async def ask_replicas(
 ) -> Any:
     """Asks each in turn about a committed run. None if none answers. For an archived one it may raise."""
     if cluster.directory.seal_of(question.run):
-        return await _from_archive(cluster, question) if isinstance(question, ReadJob | ReadRows) else None
+        return await _from_archive(cluster, question) if isinstance(question, _Stored) else None
     own = [cluster.name] if cluster.logs.holds(question.run) and here_first else []
     # Any other broker may hold it by now, if a replica has been replaced.
     for peer in dict.fromkeys([*own, *members_of(cluster, question.run), *cluster.peers.beats]):
@@ -51,10 +56,12 @@ async def ask_replicas(
     return None
 
 
-async def _from_archive(cluster: Cluster, question: ReadJob | ReadRows) -> bytes | Rows:
+async def _from_archive(cluster: Cluster, question: _Stored) -> bytes | Rows:
     async def read(step: int) -> list[bytes]:
         return (await cluster.archive.rows(question.run, step, _DIGEST_BYTES_A_SLICE)).blocks
 
+    if isinstance(question, ReadExchange):
+        return await cluster.archive.exchange(question.run, question.place) or b""
     if isinstance(question, ReadJob):
         return await cluster.archive.member("job", question.run)
     digest = await _digest(cluster.tasks, question, read)
@@ -83,6 +90,14 @@ async def _digest(
     return None
 
 
+async def exchange_records(run: str, ask: Callable[[ReadExchange], Awaitable[bytes]]) -> dict[int, bytes]:
+    """Those of its exchange of initial values, by their places."""
+    if not (head := await ask(ReadExchange(run, 0))):
+        return {}
+    first, last = msgpack.decode(head, type=ExchangeRecord).parts or (0, -1)
+    return {0: head} | {place: await ask(ReadExchange(run, place)) for place in range(first + 1, last + 2)}
+
+
 class Gone(Exception):
     """The run is deleted or lost, has lost its rows to the retention, or is none of this customer's."""
 
@@ -90,7 +105,9 @@ class Gone(Exception):
 class Cursor:
     """One run's saved rows, a block at a time."""
 
-    def __init__(self, cluster: Cluster, customer: str, run: str) -> None:
+    def __init__(self, cluster: Cluster, customer: str, run: str, patience_s: float = 0.0) -> None:
+        """Its methods raise Gone, or Unavailable once they have had no answer for so long."""
+        self._patience_s = patience_s
         self._cluster = cluster
         self._customer = customer
         self._run = run
@@ -98,7 +115,16 @@ class Cursor:
         self._first_step = 0
         self._rows: NDArray[np.uint64] = np.empty((0, 0), np.uint64)
 
-    async def _ask(self, question: ReadJob | ReadRows, answer_type: Any) -> Any:
+    async def _ask(self, question: _Stored, answer_type: Any) -> Any:
+        tasks = self._cluster.tasks
+        deadline_s = tasks.now_s + self._patience_s
+        while tasks.now_s < deadline_s:
+            with suppress(Unavailable):
+                return await self._ask_once(question, answer_type)
+            await tasks.sleep(_RETRY_S)
+        return await self._ask_once(question, answer_type)
+
+    async def _ask_once(self, question: _Stored, answer_type: Any) -> Any:
         directory, (batch_id, index) = self._cluster.directory, batches.split(self._run)
         batch = directory.batches.get(batch_id)
         if not batch or batch.customer != self._customer or index not in range(batch.runs):
@@ -114,16 +140,27 @@ class Cursor:
         return answer
 
     async def plan(self) -> Plan:
-        return msgspec.msgpack.decode(await self._ask(ReadJob(self._run), bytes), type=Job).plan
+        return msgpack.decode(await self._ask(ReadJob(self._run), bytes), type=Job).plan
+
+    async def exchange(self) -> ExchangeRecord:
+        """Of a run that has rows."""
+        if not (records := await exchange_records(self._run, partial(self._ask, answer_type=bytes))):
+            raise Gone
+        head, *parts = records.values()
+        return joined_exchange(parts) if parts else msgpack.decode(head, type=ExchangeRecord)
+
+    async def block(self, step: int) -> bytes:
+        """The next one, which begins at this step unless it is the first."""
+        if not self._blocks:
+            self._blocks += (await self._ask(ReadRows(self._run, step, _PAGE_BYTES), Rows)).blocks
+        if not self._blocks:
+            raise Gone
+        return self._blocks.popleft()
 
     async def rows_from(self, step: int) -> NDArray[np.uint64]:
         """At least one. Steps must not fall from one call to the next."""
         while step >= self._first_step + len(self._rows):
-            if not self._blocks:
-                self._blocks += (await self._ask(ReadRows(self._run, step, _PAGE_BYTES), Rows)).blocks
-            if not self._blocks:
-                raise Gone
-            self._first_step, count, cells, data = unpack(self._blocks.popleft())
+            self._first_step, count, cells, data = unpack(await self.block(step))
             self._rows = np.frombuffer(data, np.uint64).reshape(count, cells)
         return self._rows[step - self._first_step :]
 
@@ -152,6 +189,8 @@ class Reader:
         if (newest := logs.last_mark(run, Kind.EXCHANGE)) < 0:  # any earlier one was taken back
             return b""
         kind, mark = (Kind.EXCHANGE_PART, place - 1) if place else (Kind.EXCHANGE, newest)
+        if place == LAST_SPAN and (mark := logs.last_mark(run, kind := Kind.ACCEPTED)) < 0:
+            return b""
         records = logs.read(run, kind, mark, 1)
         return records[0].data if records else None
 

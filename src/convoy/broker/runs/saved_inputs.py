@@ -14,8 +14,11 @@ from convoy.broker.runs.run_log import OneLog
 from convoy.errors import ConvoyError
 from convoy.master.exact.sheet import Past
 from convoy.master.runlog import Unreadable, read_exchange
+from convoy.master.within import span_log
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
+from convoy.scenario.model.within import LOCKSTEP_STEPS
+from convoy.scenario.semantics.wiring import accepted_cells
 from convoy.wire.formats.records import Job, Kind
 from convoy.wire.messages.peers import ReadInputs, ReadJob
 from convoy.wire.messages.saved_inputs import AskInputs, SavedInputs
@@ -111,12 +114,20 @@ class InputService:
             _PAGE_BYTES // (CELL_BYTES * (spec.input_cells + spec.output_cells + 1)),
             _READ_BYTES // (CELL_BYTES * (plan.row_cells + 1)),
         )
+        accepted = None
+        if ahead and accepted_cells(plan, index) and saved_step >= LOCKSTEP_STEPS:
+            if first + most_steps > saved_step:
+                span = await self._reading(run, log, lambda: log.last(Kind.ACCEPTED))
+                accepted = span_log.failing_inputs(span[1], saved_step, index) if span else None
+            ahead = accepted is not None
         last = min(saved_step + ahead, plan.steps, first + most_steps)
         if last >= first:
             past, last_saved = Past(plan, log, index), min(last, saved_step)
             while not await self._reading(run, log, lambda: past.prefill(first - 1)):
                 await self._cluster.tasks.pause()
             sheet = await self._reading(run, log, lambda: past.sheet(first - 1, last_saved))
+            if accepted and last > saved_step:
+                sheet.accept(last, accepted)
             page.count, page.saved_count = last + 1 - first, last_saved + 1 - first
             page.inputs = sheet.inputs(index, first, page.count)
             page.outputs = sheet.rows[index].get(first, page.saved_count)

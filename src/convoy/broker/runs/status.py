@@ -4,8 +4,6 @@ Only two sources count: a saved END record, and a master that has proven its mas
 question was put. Both show saved facts only, so `saved_step` cannot go down from one answer to the next.
 """
 
-from collections import OrderedDict
-
 import msgspec
 
 from convoy.broker.base import halt
@@ -17,7 +15,8 @@ from convoy.broker.directory.batches import Batch, Slot
 from convoy.broker.directory.state import Directory
 from convoy.master.placement import needs
 from convoy.text import listed
-from convoy.wire.messages.peers import Findings, Survey
+from convoy.wire.formats.cache import Cache
+from convoy.wire.messages.peers import AwaitEnds, Findings, Survey
 from convoy.wire.messages.requests import PAGE_RUNS, Act
 from convoy.wire.messages.status import ENDED, PAUSED, THE_ARCHIVE, RunStatus, UnitStatus
 
@@ -25,6 +24,7 @@ RIDE_OUT_S = 6.0  # longer than the worst failover
 PAGE_BYTES = 8 << 20  # of statuses or models in one reply, apart from the last
 _GRACE_S = 1.0  # for brokers that have only just started, or whose links are being redialled
 _SURVEY_S = 4.0
+_LONGEST_WAIT_S = 1.0
 _RETRY_S = 0.05
 _STALLED_S = 3
 _FINAL_STATUSES, _FINAL_BYTES = 4096, 32 << 20
@@ -41,6 +41,7 @@ def outline_of(run: str, batch: Batch, slot: Slot) -> RunStatus:
     units = {unit: UnitStatus(model, recovers_by=None) for unit, model in slot.models.items()}
     status = RunStatus(run, slot.name, "stalled", None, slot.steps, None, units)
     status.batch, status.priority, status.submitted_at = batch.id, batch.priority, batch.submitted_at
+    status.coupling = slot.coupling
     return status
 
 
@@ -106,8 +107,7 @@ class Surveyor:
         self._logs = cluster.logs
         self._peers = cluster.peers
         self._tasks = cluster.tasks
-        self._final: OrderedDict[str, bytes] = OrderedDict()  # spares the disks while a night is polled
-        self._final_bytes = 0
+        self._final = Cache[str, bytes](_FINAL_BYTES)  # spares the disks while a night is polled
         self._cut_short = 0
 
     async def outcomes(self, runs: list[str]) -> list[RunStatus]:
@@ -118,13 +118,25 @@ class Surveyor:
             statuses += (msgspec.structs.replace(status, recoveries=[], notes=[]) for status in page)
         return statuses
 
+    async def await_ends(self, runs: list[str], wait_s: float) -> None:
+        """It asks their likely masters. With a wrong guess it only waits for all the time."""
+        directory, willing, wait_s = self._directory, self._peers.willing(), min(wait_s, _LONGEST_WAIT_S)
+        by_master: dict[str, list[str]] = {}
+        for run in (run for run in runs if directory.log_fate(run) == "committed"):
+            likely = next(filter(willing.__contains__, directory.slot(run)[1].members), self._cluster.name)
+            by_master.setdefault(likely, []).append(run)
+        asked = [
+            self._peers.ask(peer, AwaitEnds(own, wait_s), bool, wait_s) for peer, own in by_master.items()
+        ]
+        for answer in list(map(self._tasks.spawn, asked)):
+            await answer
+
     async def page(
         self, runs: list[str], cancel: bool = False, brief: bool = False
     ) -> tuple[list[RunStatus], list[str]]:
         """The first runs' statuses, but for any that were deleted meanwhile, and the runs that are left."""
         if self._cut_short != len(self._directory.cut_short):  # an end that was shown may have been lost
-            self._cut_short, self._final_bytes = len(self._directory.cut_short), 0
-            self._final.clear()
+            self._cut_short, self._final = len(self._directory.cut_short), Cache(_FINAL_BYTES)
         found: dict[str, bytes] = {}
         asked, latest, unopened = runs[:PAGE_RUNS], None, set[str]()
         if not self._logs.losses:
@@ -144,7 +156,7 @@ class Surveyor:
             if data := found.get(run):
                 status = _decode(data)
                 if status.state in ENDED and not self._directory.seal_of(run):
-                    self._remember(run, data)
+                    self._final.put(run, data, max(len(data), _FINAL_BYTES // _FINAL_STATUSES))
             elif run in unopened and self._directory.fate(run) == "committed":
                 status = self._unopened(run, notes)
             elif self._directory.fate(run) == "committed" and latest and self._directory.seal_of(run):
@@ -152,11 +164,11 @@ class Surveyor:
                 status.waiting_for = [THE_ARCHIVE]
                 status.notes = ["It has ended, but its archive cannot be read now."]
             elif self._directory.fate(run) == "committed":
-                status = self._doubt(run, latest) if latest else self._halted(run)
+                status = self._out_of_reach(run, latest) if latest else self._halted(run)
             else:
                 continue
             if brief:
-                status.units, status.loops, status.moves = {}, [], []
+                status.units, status.loops, status.moves, status.kept = {}, [], [], []
             size_bytes += len(data or msgspec.msgpack.encode(status))
             statuses.append(status)
         return statuses, runs[done:]
@@ -171,8 +183,8 @@ class Surveyor:
             return [run for run in asked if self._directory.log_fate(run) == "committed"]
 
         started_s, latest = self._tasks.now_s, _Round([], 0)
-        known = (run for run in runs if run in self._final and not self._directory.seal_of(run))
-        found.update((run, self._final[run]) for run in known)
+        unsealed = (run for run in runs if not self._directory.seal_of(run))
+        found.update((run, data) for run in unsealed if (data := self._final.get(run)))
         runs = _cut_to_page(runs, found)
         while asked := lacking():
             latest = await self._survey(Survey(self._directory.version, asked, cancel, brief), found)
@@ -246,7 +258,7 @@ class Surveyor:
         able = [name for name in up if self._peers.beats[name].state != "disk failed"]
         return len(able) >= majority(members) and latest.waiting_for.get(run, set()) <= set(able)
 
-    def _doubt(self, run: str, latest: _Round) -> RunStatus:
+    def _out_of_reach(self, run: str, latest: _Round) -> RunStatus:
         members, lost = self._members(run, latest), self._directory.lost
         silent = self._directory.brokers.keys() - latest.answered - lost
         status = outline(self._directory, run)
@@ -279,9 +291,3 @@ class Surveyor:
         status.waiting_for = sorted(members or self._directory.brokers)  # a run that waits has none yet
         status.notes = [f"It waits for an operator: {halt.explanation(self._logs, run=status.id)}."]
         return status
-
-    def _remember(self, run: str, data: bytes) -> None:
-        self._final_bytes += len(data) - len(self._final.pop(run, b""))
-        self._final[run] = data
-        while len(self._final) > _FINAL_STATUSES or self._final_bytes > _FINAL_BYTES:
-            self._final_bytes -= len(self._final.popitem(last=False)[1])

@@ -83,7 +83,9 @@ async def first_job(cluster: Cluster, tables: TableStore, run: str) -> bytes:
         ):
             job = await tables.complete(msgpack.decode(data, type=Job))
             return msgpack.encode(
-                structs.replace(job, id=run, batch=batches.split(run)[0], shared={}, first_hosts=())
+                structs.replace(
+                    job, id=run, batch=batches.split(run)[0], shared={}, first_hosts=(), second_hosts=()
+                )
             )
     raise Unavailable(f"no broker has the end of {old} yet")
 

@@ -45,9 +45,12 @@ async def answer(cluster: Cluster, question: FindExposure) -> Exposure | None:
     if not await cluster.directory_log.reach(question.version, 1.0):
         return None
     held: Counter[tuple[tuple[str, ...], ...]] = Counter()
-    await cluster.tasks.sliced(
-        cluster.logs.names(), _LOGS_A_SLICE, lambda log: held.update([cluster.logs.member_sets(log)])
-    )
+    held.update({(members,): count for members, count in cluster.logs.shelved_counts().items()})
+
+    def count(log: str) -> None:
+        held[tuple(tuple(sorted(names)) for names in cluster.logs.member_sets(log))] += 1
+
+    await cluster.tasks.sliced(cluster.logs.awake(), _LOGS_A_SLICE, count)
     brokers, topology = dict(cluster.directory.brokers), cluster.topology()
     site_names = cluster.directory.sites()  # one that is being retired may still have majorities
     exposure = Exposure(cluster.replicas // 2, set(), {})

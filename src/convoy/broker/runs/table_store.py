@@ -54,13 +54,18 @@ class TableStore:
 
     async def first_job(self, run: str) -> bytes:
         """Of a committed run that had to wait for admission. Raises what `numbers` does."""
+        part, place = self.part_of(run)
+        jobs = await self._get(part, self._parts)
+        assert isinstance(jobs, list)
+        return bytes(jobs[place])
+
+    def part_of(self, run: str) -> tuple[str, int]:
+        """The log that holds such a run's job, and the job's index in it, counted from the end."""
         batch_id, index = batches.split(run)
         batch = self._cluster.directory.batches[batch_id]
         ends, place = batch.details.later.part_ends, (index or 0) - (batch.runs - batch.later)
         part = bisect_right(ends, place)
-        jobs = await self._get(batches.run_id(batch.id, batch.runs + batch.tables + part), self._parts)
-        assert isinstance(jobs, list)
-        return bytes(jobs[place - ends[part]])
+        return batches.run_id(batch.id, batch.runs + batch.tables + part), place - ends[part]
 
     async def _get(self, name: str, cache: Cache[str, _Stored]) -> _Stored:
         if stored := cache.get(name):

@@ -7,6 +7,7 @@ so that checks which come later find notes too.
 """
 
 import itertools
+from collections import deque
 from collections.abc import Callable, Generator
 from typing import Any
 
@@ -15,6 +16,8 @@ from msgspec import Raw, Struct, msgpack, structs
 from convoy.broker.archive.reader import rows_are_gone
 from convoy.broker.base.tasks import Future
 from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.backlog import Stage
+from convoy.broker.runs.table_store import TableStore
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.scenario.model import limits
 from convoy.scenario.resolve import checks
@@ -35,6 +38,10 @@ _SURVEYED_STEPS = 16_384  # a shorter run is read quickly enough when somebody a
 _LOOKS_A_SLICE = 100
 _LOOKS_A_PERIOD = 400
 _JOB_BYTES_A_SLICE = 256 << 10
+_JOB_BYTES_AN_ERRAND = 1 << 20
+
+Recalled = tuple[Case, Raw | None]
+"""With its encoded job, if the run has no log yet."""
 
 
 class _Signature(Struct):
@@ -59,7 +66,8 @@ def _withdrawn(kept: Judgement) -> Judgement:
         f"which found {listed(broken) or 'no limit'} broken and may have been wrong"
     )
     unjudged = [structs.replace(check, passed=None) for check in kept.checks]
-    return structs.replace(kept, checks=unjudged, error=error, refused=True)
+    figures = [structs.replace(figure, limit=None) for figure in kept.figures]
+    return structs.replace(kept, checks=unjudged, figures=figures, error=error, refused=True)
 
 
 def _nobody(case: Case) -> Future[Judgement]:
@@ -68,7 +76,7 @@ def _nobody(case: Case) -> Future[Judgement]:
     return answer
 
 
-def _nothing(cases: list[Case]) -> Future[list[Raw]]:
+def _nothing(cases: list[Recalled]) -> Future[list[Raw]]:
     answer: Future[list[Raw]] = Future()
     answer.set([])
     return answer
@@ -77,10 +85,11 @@ def _nothing(cases: list[Case]) -> Future[list[Raw]]:
 class Verdicts:
     """One broker's share of judging runs against their checks."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, tables: TableStore) -> None:
         self.judge: Callable[[Case], Future[Judgement]] = _nobody  # this broker's, which its shell sets
-        self.recall: Callable[[list[Case]], Future[list[Raw]]] = _nothing
+        self.recall: Callable[[list[Recalled]], Future[list[Raw]]] = _nothing
         self._cluster = cluster
+        self._tables = tables
         self._known_batches: set[str] = set()
         self._followed: dict[str, int] = {}  # the runs to judge here, and how many of their rows have been
 
@@ -111,10 +120,11 @@ class Verdicts:
             _, slot = cluster.directory.slot(case.run)
             if brief and not (slot.has_rules or case.rules):
                 found[case.run] = Judgement()
-            else:
-                by_judge.setdefault(
-                    next(filter(willing.__contains__, slot.members), cluster.name), []
-                ).append(case)
+                continue
+            if self._is_unstarted(case):
+                _, slot = cluster.directory.slot(self._tables.part_of(case.run)[0])
+            judge = next(filter(willing.__contains__, slot.members), cluster.name)
+            by_judge.setdefault(judge, []).append(case)
         asked = [
             (own, cluster.tasks.spawn(cluster.peers.ask(peer, Recall(own), list[Raw], _RECALLING_S)))
             for peer, own in by_judge.items()
@@ -128,9 +138,32 @@ class Verdicts:
         """The judgements for which no row need be read."""
         found: dict[str, Raw | Judgement] = {}
         found |= await self._cluster.tasks.paced(self._without_rules(cases), _JOB_BYTES_A_SLICE)
-        if rest := [case for case in cases if case.run not in found]:
-            found.update(zip((case.run for case in rest), await self.recall(rest), strict=False))
+        rest = deque(case for case in cases if case.run not in found)
+        while rest:
+            errand = await self._next_errand(rest)
+            found.update(zip((case.run for case, _ in errand), await self.recall(errand), strict=False))
         return [found.get(case.run) for case in cases]
+
+    async def _next_errand(self, cases: deque[Case]) -> list[Recalled]:
+        """Takes as many of the cases as the judge may be given at once."""
+        errand: list[Recalled] = []
+        size_bytes = 0
+        while cases and size_bytes < _JOB_BYTES_AN_ERRAND:
+            case, job = cases.popleft(), None
+            try:
+                if self._is_unstarted(case):
+                    job = Raw(await self._tables.first_job(case.run))
+                    size_bytes += len(job)
+            except ConvoyError:
+                cases.clear()  # each is then asked for by itself, and that answer has the error
+            errand.append((case, job))
+        return errand
+
+    def _is_unstarted(self, case: Case) -> bool:
+        """Whether no row counts, and its job is still to be read from a part."""
+        directory = self._cluster.directory
+        has_log = directory.stage(case.run) >= Stage.OPEN
+        return case.last_step < 0 and not has_log and directory.log_fate(case.run) == "committed"
 
     def _without_rules(self, cases: list[Case]) -> Generator[int, None, dict[str, Judgement]]:
         """Such a run has only its settings to show. The judge would take twenty times as long to get them."""

@@ -1,5 +1,11 @@
 """A broker's logs on disk: one SQLite database, with our own checksum on every row.
 
+    records  log, index, epoch, kind, mark, and data of up to 65 MiB
+    heads    a log's length, epochs and members (`model.Head` in MessagePack), or that it is deleted
+    broker   the broker's name, its counts and stamps, what it knows of its peers (`model.Ledger`), and the
+             index that spares a start most of the heads (`head_index`)
+    litter   the index from which a log's rows are still to be removed
+
 A commit's thread waits up to 5 ms for the GIL after each call that lets go of it, whenever the event loop is
 busy. So a commit makes a few large statements, and never one for each row.
 """
@@ -12,14 +18,16 @@ import sqlite3
 import stat
 import struct
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 from typing import Any
 
+from convoy.broker.storage import head_index
 from convoy.broker.storage.commit_count import CommitCount
 from convoy.broker.storage.damage import lasting_flaw, set_aside
+from convoy.broker.storage.head_index import HeadIndex
 from convoy.broker.storage.witness import Witness
 from convoy.errors import ConvoyError, Refused
 from convoy.log.model import Batch, Put, Record, Stored
@@ -83,7 +91,8 @@ class Disk:
         self._count = count
         self._commits = 0
         self._stamp = bytes(STAMP_BYTES)
-        self._logs: set[str] = set()
+        self._index = HeadIndex()
+        self._reads_all_heads = False  # as it opens, since one of them may be damaged
         self._put_since_failing: dict[tuple[str, int], bool] = {}  # records that could not be read
         self.litter: dict[str, int] = {}  # for each log, the index from which its rows are yet to be removed
         self.damage: Damaged | None = None
@@ -99,7 +108,7 @@ class Disk:
             raise Refused(f"{folder} is in use by another broker; give each its own data folder") from None
 
     def open(self) -> Stored:
-        """Reads the heads, but no record. A damaged database is set aside, and counts as an empty one.
+        """Reads no record, nor a shelved log's head. A damaged database is set aside, and counts as empty.
 
         Raises Damaged, and changes nothing, while the disk cannot be read.
         """
@@ -111,6 +120,7 @@ class Disk:
                 with suppress(Damaged):
                     return self._load()
                 self._disconnect()
+            self._reads_all_heads = True
             if flaw := lasting_flaw(self._path, self._flaw):
                 logger.error(
                     "%s is damaged (%s); it is set aside as %s, and will be filled again from the peers",
@@ -165,6 +175,7 @@ class Disk:
             self._wiping = False
             raise self._failure(error) from error
         self.litter = litter
+        self._index.committed(batch)
         for change in batch.changes if self._put_since_failing else ():
             if isinstance(change, Put) and (change.log, change.record.index) in self._put_since_failing:
                 self._put_since_failing[change.log, change.record.index] = True
@@ -193,6 +204,12 @@ class Disk:
         """Room for more records in the pages that deleted logs have left."""
         unused = self._query("SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size")
         return int(unused[0][0]) if unused else 0
+
+    def head(self, log: str) -> bytes:
+        with suppress(OSError):
+            if head := read_head(self._query, log):
+                return head
+        raise self._note_damage(f"the head of {log} cannot be read")
 
     def record(self, log: str, index: int) -> Record | None:
         if record := read_record(self._query, log, index):
@@ -255,7 +272,8 @@ class Disk:
             raise Damaged("its schema is damaged")
         writer.execute("PRAGMA secure_delete = ON")
         writer.execute(f"PRAGMA journal_size_limit = {64 << 20}")
-        heads, own = self._intact_rows("heads"), self._intact_rows("broker")
+        own = self._intact_rows("broker")
+        heads = self._load_heads(own)
         if own.get("name", self._name.encode()) != self._name.encode():
             raise Refused(
                 f"{self._path} belongs to {own['name'].decode()}, not to {self._name}; check `data`"
@@ -266,11 +284,10 @@ class Disk:
                 f"{self._path} is of another cluster than this broker's credentials. Nothing was changed. "
                 "Move it out of `data`; `convoy broker recover` can take its results into a new cluster"
             )
-        self._logs = set(heads)
         self.litter = {log: int(index) for log, index in self._intact_rows("litter").items()}
         self._reader = sqlite3.connect(self._path)
         self._store_fd = os.open(self._path, os.O_RDONLY)
-        whole = own.get("logs") == b"%d" % len(heads) and "ledger" in own
+        whole = self._index.is_complete(own) and "ledger" in own
         # A crash between a commit and its witness leaves the witness one behind, with nothing acknowledged.
         stamps = [own[key] for key in ("stamp", "stamp before") if key in own]
         seen = self._witness.stamp() if self._witness else None
@@ -281,10 +298,23 @@ class Disk:
             self._stamp = stamps[0]
             self._witness.write(self._stamp)
         outdated = commits < counted or (seen is not None and not current)
-        return Stored(heads, own.get("ledger"), current, outdated, commits)
+        return Stored(heads, own.get("ledger"), current, outdated, commits, self._index.shelves)
 
-    def _intact_rows(self, table: str) -> dict[str, bytes]:
-        rows = self._writer.execute(f"SELECT CAST(name AS BLOB), crc, CAST(data AS BLOB) FROM {table}")
+    def _load_heads(self, own: dict[str, bytes]) -> dict[str, bytes]:
+        """Only those of the logs that are on no shelf, if the index accounts for every other."""
+        if not self._reads_all_heads and (index := HeadIndex.read(own)):
+            named = "WHERE name IN (SELECT value FROM json_each(?))"
+            heads = self._intact_rows(f"heads {named}", json.dumps(list(index.awake)))
+            if heads.keys() == index.awake:
+                self._index = index
+                return heads
+        heads = self._intact_rows("heads")
+        self._index = HeadIndex(heads)
+        return heads
+
+    def _intact_rows(self, table: str, *parameters: object) -> dict[str, bytes]:
+        sql = f"SELECT CAST(name AS BLOB), crc, CAST(data AS BLOB) FROM {table}"
+        rows = self._writer.execute(sql, parameters)
         return {name.decode(): data for name, crc, data in rows if name and data and crc == _crc(name, data)}
 
     def _write(self, batch: Batch, stamp: bytes, litter: dict[str, int]) -> None:
@@ -302,11 +332,12 @@ class Disk:
         self._put_rows("litter", {log: b"%d" % i for log, i in litter.items() if i != self.litter.get(log)})
         self._sweep(litter)
         heads = {log: head for log, head in batch.heads.items() if head}
-        forgotten = batch.heads.keys() - heads.keys()
-        self._logs.update(heads)
-        self._logs -= forgotten
-        self._writer.executemany("DELETE FROM heads WHERE name = ?", [(log,) for log in forgotten])
-        own = {"name": self._name.encode(), "logs": b"%d" % len(self._logs)}
+        self._delete_rows("heads", batch.heads.keys() - heads.keys())
+        if not self._index.is_stored:
+            self._writer.execute("DELETE FROM broker WHERE name GLOB ?", (head_index.ROWS,))
+        own, dropped = self._index.changes(batch, stamp)
+        self._delete_rows("broker", dropped)
+        own["name"] = self._name.encode()
         own |= {"stamp": stamp, "stamp before": self._stamp, "commits": b"%d" % (self._commits + 1)}
         if self._cluster:
             own["cluster"] = self._cluster
@@ -337,6 +368,11 @@ class Disk:
 
     def _put_rows(self, table: str, rows: dict[str, bytes]) -> None:
         self._insert(table, [(name, _crc(name.encode(), data), data) for name, data in rows.items()])
+
+    def _delete_rows(self, table: str, names: Collection[str]) -> None:
+        if names:
+            sql = f"DELETE FROM {table} WHERE name IN (SELECT value FROM json_each(?))"
+            self._writer.execute(sql, (json.dumps(list(names)),))
 
     def _insert(self, table: str, rows: Sequence[tuple[object, ...]]) -> None:
         if not rows:

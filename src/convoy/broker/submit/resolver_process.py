@@ -1,6 +1,7 @@
 """The process that resolves batches for a broker, one after another, with a cap on its memory."""
 
 import contextlib
+import gc
 import os
 import resource
 import signal
@@ -16,6 +17,7 @@ from convoy.wire.jobs.child import LENGTH, frame
 _WORKING_BYTES = 1 << 30  # several times what one scenario takes at the limits
 _MODEL_GROWTH = 16  # from an encoded interface to its objects
 _NICENESS = 5
+_OBJECTS_A_COLLECTION = 200_000  # at Python's 700, the plans that `families` holds back double the time
 
 
 def _cap_bytes(order: Order) -> int:
@@ -23,6 +25,7 @@ def _cap_bytes(order: Order) -> int:
     with contextlib.suppress(zstandard.ZstdError):  # it is refused as it is unpacked
         unpacked_bytes = min(max(zstandard.frame_content_size(order.scenarios), 0), MAX_BATCH_BYTES)
     models_bytes = sum(map(len, order.models.values()))
+    unpacked_bytes += len(msgspec.msgpack.encode(order.parents))
     return _WORKING_BYTES + 2 * (len(order.scenarios) + unpacked_bytes) + _MODEL_GROWTH * models_bytes
 
 
@@ -45,6 +48,7 @@ def _serve() -> None:
     """Returns when the broker hangs up."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # a Ctrl-C is meant for the broker
     os.nice(_NICENESS)
+    gc.set_threshold(_OBJECTS_A_COLLECTION)
     line = socket.socket(fileno=0)
     file = line.makefile("rb")
     with contextlib.suppress(ConnectionError, msgspec.DecodeError):  # the broker was killed meanwhile

@@ -11,23 +11,27 @@ from itertools import chain, islice
 from typing import NamedTuple
 
 import msgspec
-from msgspec import Raw, Struct, structs
+from msgspec import Raw, Struct, field, structs
 
 from convoy import capabilities
 from convoy.broker.base.distances import Loops, loops_of
 from convoy.broker.directory import batches
 from convoy.broker.directory.batches import Later, Slot
-from convoy.errors import Refused
+from convoy.broker.submit.families import SHARING, Families, Member
+from convoy.broker.submit.parents import MOST_PARENTS, Brancher, Parents
+from convoy.errors import Refused, Unavailable
 from convoy.log.model import MAX_RECORD_BYTES
 from convoy.master.footprint import footprint_bytes
-from convoy.scenario.model import limits
+from convoy.scenario.model import limits, own_models
 from convoy.scenario.model.definition import Scenario, at
 from convoy.scenario.model.interface import CELL_BYTES, Interface
 from convoy.scenario.model.plan import Group, GroupSpec, Plan, UnitSpec
+from convoy.scenario.model.within import Within
 from convoy.scenario.resolve import build_remarks, dates
 from convoy.scenario.resolve.cases import Cases
 from convoy.scenario.resolve.implied_units import ImpliedUnits
 from convoy.scenario.resolve.resolver import notes, resolve_all
+from convoy.text import quoted
 from convoy.wire.formats.cache import Cache
 from convoy.wire.formats.packed_batch import (
     MAX_BATCH_BYTES,
@@ -37,7 +41,7 @@ from convoy.wire.formats.packed_batch import (
     pack_part,
     unpack_scenarios,
 )
-from convoy.wire.formats.records import Job
+from convoy.wire.formats.records import Branch, Job
 from convoy.wire.formats.shared_tables import without_shared
 from convoy.wire.messages import unoffered
 
@@ -47,6 +51,9 @@ _PIECE_RUNS = 16
 _PIECE_BYTES = 256 << 10
 _PART_RUNS = 1024
 _KEPT_BYTES = 8 << 20
+# Of disk for an input with a band, which is rounded and so packs well. Its span's record also repeats the
+# coupled signals, for which only the rows' own packing leaves room. See journal/within.md.
+_BANDED_BYTES = 2
 
 
 class Order(Struct):
@@ -65,6 +72,8 @@ class Order(Struct):
     unoffered: dict[str, int] = {}  # by model: the reason
     others: list[str] = []  # the customer's models that are not in `models`
     outdated: list[str] = []  # models whose current build is no longer their owner's file
+    keepers: list[str] = []  # models of which hosts keep pure states
+    parents: Parents = field(default_factory=Parents)
 
 
 class Resolved(Struct, gc=False):
@@ -79,18 +88,19 @@ class Resolved(Struct, gc=False):
     has_rules: bool = False
     memory_bytes: int = 0
     loops: Loops = ()
+    coupling: Within | None = None
 
     def slot(self, members: tuple[str, ...]) -> Slot:
         size_bytes, units = self.result_bytes + self.job_bytes, Raw(self.units)
-        return Slot(
-            self.name, self.steps, size_bytes, members, units, self.has_rules, self.memory_bytes, self.loops
-        )
+        facts = self.has_rules, self.memory_bytes, self.loops, self.coupling
+        return Slot(self.name, self.steps, size_bytes, members, units, *facts)
 
 
 class Uses(Struct, tag=True):
-    """The only piece, if the batch uses any of the order's `others`: the models that a new order needs."""
+    """The only piece, if the order lacks models or earlier runs that the batch uses: what a new one needs."""
 
     models: list[str]
+    parents: list[str] = []
 
 
 class Digest(Struct, tag=True):
@@ -142,6 +152,8 @@ def pieces(order: Order) -> Iterator[Piece]:
         yield from _pieces(order)
     except Refused as error:
         yield Stopped(str(error))
+    except Unavailable as error:
+        yield Stopped(str(error), refused=False)
 
 
 class _Facts(NamedTuple):
@@ -168,32 +180,52 @@ class _Resolver:
     def __init__(self, order: Order, parcel: Parcel) -> None:
         self.said, self.used = Counter[str](), set[str]()
         self._order, self._parcel = order, parcel
-        self._implied = ImpliedUnits()
+        self._implied, self._brancher = ImpliedUnits(), Brancher(order.parents)
         self._versions = cache(
             lambda model: msgspec.msgpack.decode(order.models[model], type=list[Interface])
         )
 
     def runs(self) -> Iterator[_Run]:
-        cases, known = Cases(self._resolve), Cache[int, _Facts](_KEPT_BYTES)
+        known, families = (
+            Cache[int, _Facts](_KEPT_BYTES),
+            Families(set(self._order.keepers), self._order.costs_s),
+        )
+        for member in families.shared(self._members()):
+            (first, shared), origin = member.rest, member.scenario.origin
+            job = msgspec.msgpack.encode(without_shared(member.job, shared))
+            if len(job) > MAX_RECORD_BYTES:
+                with at(origin):
+                    raise Refused(f"resolved, it is larger than the limit of {MAX_RECORD_BYTES >> 20} MiB")
+            if not (facts := known.get(id(first))):  # it keeps that plan alive, and so its id unique
+                known.put(id(first), facts := facts_of(first, len(job), shared), len(job))
+            self.said.update([*facts.notes, SHARING] if member.parent else facts.notes)
+            yield _Run(member.job.plan.name, origin, job, facts)
+
+    def _members(self) -> Iterator[Member[tuple[Plan, dict[str, int]]]]:
+        """Each with the plan of which its own is a copy with other numbers, and its shared tables."""
+        cases = Cases(self._resolve)
         for index, entry in enumerate(self._parcel.entries):
             bare = self._parcel.bare_scenario(index)
             plan, first = cases.plan(bare, tuple(entry.shared.items()), partial(self._parcel.scenario, index))
-            job = _encode(self._order, index, bare, plan, entry.shared)
-            if not (facts := known.get(id(first))):  # it keeps that plan alive, and so its id unique
-                known.put(id(first), facts := facts_of(first, len(job), entry.shared), len(job))
-            self.said.update(facts.notes)
-            yield _Run(plan.name, bare.origin, job, facts)
+            with at(bare.origin):
+                branch = self._brancher.branch(bare.start_from, plan) if bare.start_from else None
+            yield Member(bare, _job(self._order, index, bare, plan, branch), (first, entry.shared))
 
     def _resolve(self, scenario: Scenario) -> tuple[Plan, list[Interface]]:
         models, wanted = self._order.models, {unit.model for unit in scenario.units.values()}
         self.used |= wanted
         offered = [version for model in wanted if model in models for version in self._versions(model)]
+        if unhosted := min(filter(own_models.is_own, wanted - models.keys()), default=None):
+            raise Unavailable(f"no host offers it {quoted(unhosted)}")  # it may have dialled other brokers
         if not wanted <= models.keys():  # an unknown model is refused with the name of the nearest
             if lacking := min(wanted.intersection(self._order.unoffered) - models.keys(), default=None):
                 with at(scenario.origin):
                     raise Refused(unoffered.explain(lacking, self._order.unoffered[lacking]))
             offered += [_named(model) for model in sorted({*models, *self._order.others} - wanted)]
-        (plan,) = resolve_all([scenario], offered, self._order.costs_s, self._implied)
+        with at(scenario.origin):
+            parent = self._brancher.plan(scenario.start_from.run) if scenario.start_from else None
+        scenario = structs.replace(scenario, date=parent.date) if parent else scenario
+        (plan,) = resolve_all([scenario], offered, self._order.costs_s, self._implied, parent)
         plan = build_remarks.added(plan, offered, self._order.outdated)
         if self._order.batch:
             plan = dates.dated(plan, offered, int(self._order.submitted_at))
@@ -245,15 +277,12 @@ def _waiting_runs(runs: Iterator[_Run]) -> Iterator[Part]:
 
 def _pieces(order: Order) -> Iterator[Piece]:
     parcel = unpack_scenarios(order.scenarios)
-    if order.others or order.batch:
-        scenarios = map(parcel.bare_scenario, range(len(parcel.entries)))
-        known = {*order.models, *order.others}
-        used = known.intersection(unit.model for each in scenarios for unit in each.units.values())
-        if not used <= order.models.keys():
-            yield Uses(sorted(used))
-            return
-        if order.batch:
-            yield Digest(_digest(parcel), sorted(used))
+    used = _uses(parcel, {*order.models, *order.others})
+    if used.models - order.models.keys() or used.parents - order.parents.by_name.keys():
+        yield used
+        return
+    if order.batch:
+        yield Digest(_digest(parcel), used.models)
     resolver, stored_bytes = _Resolver(order, parcel), 0
     runs, said = resolver.runs(), resolver.said
     for piece in chain[Runs | Part](_first_runs(order, islice(runs, order.at_once)), _waiting_runs(runs)):
@@ -268,6 +297,15 @@ def _pieces(order: Order) -> Iterator[Piece]:
     if len(said) > len(shown):
         shown.append(f"and {len(said) - len(shown):,} more notes like these; `convoy status RUN` has a run's")
     yield Finished(shown, sorted(resolver.used))
+
+
+def _uses(parcel: Parcel, known_models: set[str]) -> Uses:
+    models, parents = set[str](), set[str]()
+    for scenario in map(parcel.bare_scenario, range(len(parcel.entries))):
+        models.update(unit.model for unit in scenario.units.values())
+        parents.update([scenario.start_from.run] if scenario.start_from else ())
+    limits.require(len(parents), MOST_PARENTS, "runs that one batch starts from")
+    return Uses(sorted(models & known_models), sorted(parents))
 
 
 def _with_needs(plan: Plan, scenario: Scenario, offered: list[Interface]) -> Plan:
@@ -300,35 +338,42 @@ def _digest(parcel: Parcel) -> bytes:
         tables = {name: structs.asdict(table) for name, table in scenario.tables.items()}
         for table in tables.values():
             del table["doubt"], table["mentions"], table["written"]  # they only lead to refusals
+        # A struct that has grown beyond 15 fields is encoded with a longer header. As a dict, it is not.
+        units, wires = msgspec.to_builtins((scenario.units, scenario.connections), builtin_types=[bytes])
         scenario = structs.replace(scenario, origin="", tables=tables, mentions={}, vehicle_units={})
+        scenario = structs.replace(scenario, units=units, connections=wires)
         digest.update(msgspec.msgpack.encode((scenario, entry.shared)))
     for part in parts([numbers.size_bytes for numbers in parcel.tables], 16, 256 << 10):
         digest.update(msgspec.msgpack.encode(parcel.tables[part.start : part.stop]))
     return digest.digest()[:16]
 
 
-def _encode(order: Order, index: int, scenario: Scenario, plan: Plan, shared: dict[str, int]) -> bytes:
+def _job(order: Order, index: int, scenario: Scenario, plan: Plan, branch: Branch | None) -> Job:
+    if plan.coupled and not order.scouts:
+        with at(scenario.origin):
+            raise Refused("it is coupled within a band, which needs scouts; submit it without --no-scouts")
     run_id = order.batch and batches.run_id(order.batch, index)
     job = Job(run_id, order.batch, order.customer, plan, order.submitted_at, order.priority, order.scouts)
     original = scenario.original
     # Its rows will show whether another platform has done for the rerun of a finished run.
     is_checked = original and original.state == "finished"
     bound = tuple(name for name, unit in scenario.units.items() if unit.platform and not is_checked)
-    job = structs.replace(job, keeps_edition=not plan.edition, original=original, bound_units=bound)
-    data = msgspec.msgpack.encode(without_shared(job, shared))
-    if len(data) > MAX_RECORD_BYTES:
-        with at(scenario.origin):
-            raise Refused(f"resolved, it is larger than the limit of {MAX_RECORD_BYTES >> 20} MiB")
-    return data
+    job = structs.replace(
+        job, keeps_edition=not plan.edition, original=original, bound_units=bound, branch=branch
+    )
+    if asked := {plan.shareable(round(seconds / plan.step_s)) for seconds in scenario.save_at} - {0}:
+        job = structs.replace(job, save_steps=tuple(sorted(asked)))
+    return job
 
 
 def facts_of(plan: Plan, job_bytes: int, shared: dict[str, int]) -> _Facts:
     models = {unit.name: f"{supplier}/{unit.model}" for supplier, unit in plan.unit_specs()}
-    result_bytes = (plan.steps + 1) * plan.row_cells * CELL_BYTES
+    row_bytes = (plan.row_cells - plan.banded_cells) * CELL_BYTES + plan.banded_cells * _BANDED_BYTES
+    result_bytes = (plan.steps + 1) * row_bytes
     units = msgspec.msgpack.encode(models)
     memory_bytes = footprint_bytes(plan, job_bytes, shared)
     run = Resolved(b"", job_bytes, "", plan.steps, result_bytes, units, bool(plan.rules), memory_bytes)
-    run.loops = loops_of(plan)
+    run.loops, run.coupling = loops_of(plan), plan.coupled.within if plan.coupled else None
     return _Facts(plan, run, notes(plan), structs.replace(sketch(plan), name=""))
 
 

@@ -33,6 +33,7 @@ from convoy.broker.directory.entries import Abandoned
 from convoy.broker.runs import disk_budget
 from convoy.broker.runs.local_runs import STORE_S
 from convoy.broker.submit.current_builds import CurrentBuilds
+from convoy.broker.submit.parents import Parents
 from convoy.broker.submit.resolving import (
     Digest,
     Finished,
@@ -50,7 +51,7 @@ from convoy.broker.upkeep.orphans import ORPHAN_S
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import MAX_RECORD_BYTES
 from convoy.master.placement.dealing import Dealer
-from convoy.scenario.model import limits
+from convoy.scenario.model import limits, own_models
 from convoy.scenario.model.definition import at
 from convoy.scenario.model.plan import Plan
 from convoy.text import quoted
@@ -102,7 +103,7 @@ class _Work:
     order: Order
     resolution: Resolution
     deadline_s: float
-    order_with: Callable[[list[str]], Awaitable[Order]]  # these models
+    order_with: Callable[[Uses], Awaitable[Order]]
 
 
 class _Outcome(NamedTuple):
@@ -126,24 +127,36 @@ def _require_usable(name: str) -> None:
         raise Refused(f"{quoted(name)} cannot name a batch, as it already has a meaning; choose another")
 
 
+def _require_owner(who: Identity, models: list[str]) -> None:
+    """Nobody has a colleague's machine compute for them."""
+    for model in filter(own_models.is_own, models):
+        if model.partition("/")[0] != own_models.supplier_name(who.company, who.name):
+            raise Refused(f"{quoted(model)} is a colleague's own file; name your copy of it by its path")
+
+
 class Submissions:
     """Checks batches of scenarios, and stores those that are submitted."""
 
     def __init__(
-        self, cluster: Cluster, random: Random, resolve: Callable[[Order], Resolution], builds: CurrentBuilds
+        self,
+        cluster: Cluster,
+        random: Random,
+        resolve: Callable[[Order], Resolution],
+        builds: CurrentBuilds,
+        find_parents: Callable[[Identity, list[str]], Awaitable[Parents]],
     ) -> None:
-        self._cluster, self._builds = cluster, builds
+        self._cluster, self._builds, self._find_parents = cluster, builds, find_parents
         self._random = random
         self._start = resolve
         self._settled_s = cluster.tasks.now_s + _SETTLING_S
         self._in_hand: dict[type, Counter[str]] = {Check: Counter(), Submit: Counter()}  # by company
         self._room = Signal(cluster.tasks)
 
-    async def check(self, customer: str, request: Check, gone: Gone) -> Checked:
+    async def check(self, who: Identity, request: Check, gone: Gone) -> Checked:
         with ExitStack() as turn:
-            work = await self._begin(turn, customer, "", request, gone)
+            work = await self._begin(turn, who, "", request, gone)
             runs, tables, _, _, said = await self._resolve(work, None, gone)
-            await self._place([("", each) for each in (*runs, *tables)], Later())
+            await self._place([("", each) for each in (*runs, *tables)], len(runs), Later())
         jobs = [run.job for run in runs] if request.jobs else []
         return Checked(said, sum(run.result_bytes for run in runs), jobs)
 
@@ -156,9 +169,10 @@ class Submissions:
             _require_usable(request.name)
         batch_id = batches.batch_id(self._random.getrandbits(64))
         with ExitStack() as turn:
-            work = await self._begin(turn, who.company, batch_id, request, gone)
+            work = await self._begin(turn, who, batch_id, request, gone)
             first = await self._next(work, gone)
             assert isinstance(first, Digest)
+            _require_owner(who, first.models)
             batch = self._cluster.directory.batch_of_key(who.company, request.key)
             if batch is None:
                 await self._note_outdated(work, first.models, gone)
@@ -202,15 +216,18 @@ class Submissions:
             raise Unavailable("the batch's random id was taken")
         dealer = Dealer(cluster.masters.hosts, cluster.tasks.now_s)
         runs, tables, stored_parts, later, said = await self._resolve(work, dealer, gone)
-        await self._deal(dealer, runs)
         count = len(runs) + len(later.names)
         indexed = [*enumerate(runs), *enumerate([*tables, *stored_parts], count)]
         logs = [(batches.run_id(batch_id, index), each) for index, each in indexed]
-        slots, disk_use = await self._place(logs, later)
+        slots, disk_use = await self._place(logs, len(runs), later)
+        await self._deal(dealer, runs, [slot.members[0] for slot in slots])
         new = [NewRun(name, slot.members, each.job) for (name, each), slot in zip(logs, slots, strict=True)]
         if not await self._store_all(new):
             await cluster.directory_log.propose(Abandoned(batch_id))
             raise Unavailable("the brokers could not store the batch in time; nothing was accepted")
+        if filling := disk_budget.filling_note(cluster, disk_use):
+            log.warning("%s", filling)
+            said = [*said, filling]
         packed = batches.pack(Details(tuple(slots), said, later))
         log.info("batch stored", extra={"batch": batch_id, "by": str(who), "runs": count})
         return Batch(
@@ -222,29 +239,32 @@ class Submissions:
     # Resolving
 
     async def _begin(
-        self, turn: ExitStack, customer: str, batch: str, request: Check | Submit, gone: Gone
+        self, turn: ExitStack, who: Identity, batch: str, request: Check | Submit, gone: Gone
     ) -> _Work:
         """Waits for a turn. Checks have their own, so that no viewer holds up a submission.
 
         It is no async generator, as asyncio would finalize that, and these coroutines are not asyncio's.
         """
-        in_hand = self._in_hand[type(request)]
+        in_hand, customer = self._in_hand[type(request)], who.company
         while in_hand.total() >= _AT_ONCE or in_hand[customer] >= _AT_ONCE_FOR_ONE:
             await self._room.wait(_NEWS_S)
             _require_caller(gone)
         in_hand[customer] += 1
         turn.callback(self._room.fire)
         turn.callback(in_hand.subtract, [customer])
-        order_with = partial(self._order, customer, batch, request)
-        order = await order_with([])
+        order_with = partial(self._order, who, batch, request)
+        order = await order_with(Uses([]))
         work = _Work(order, self._start(order), self._cluster.tasks.now_s + _RESOLVING_S, order_with)
         turn.callback(lambda: work.resolution.close())
         return work
 
-    async def _order(self, customer: str, batch: str, request: Check | Submit, used: list[str]) -> Order:
-        cluster, models = self._cluster, dict[str, Raw]()
+    async def _order(self, who: Identity, batch: str, request: Check | Submit, used: Uses) -> Order:
+        cluster, customer, models = self._cluster, who.company, dict[str, Raw]()
+        parents = await self._find_parents(who, used.parents)
         names = cluster.catalogue.open_to(customer)
-        given = set(names if sum(map(cluster.catalogue.size_bytes, names)) <= _CATALOGUE_BYTES else used)
+        given = set(
+            names if sum(map(cluster.catalogue.size_bytes, names)) <= _CATALOGUE_BYTES else used.models
+        )
         await cluster.catalogue.apply_terms(cluster.tasks, sorted(given))
         visible = cluster.catalogue.visible(customer, given)
 
@@ -252,15 +272,17 @@ class Submissions:
             models[model] = Raw(msgspec.msgpack.encode(list(map(Raw, visible[model]))))
 
         await cluster.tasks.sliced(list(visible), _SLICE_MODELS, encode)
-        offers = reversed(cluster.masters.hosts.offers())  # so that current versions count
+        offers = cluster.masters.hosts.offers()[::-1]  # so that current versions count
         costs_s = {offered.interface.model: offered.step_cost_s for offered in offers}
+        keepers = costs_s.keys() - {each.interface.model for each in offers if not each.keeps_pure_states}
         priority, packs_jobs = (0, request.jobs) if isinstance(request, Check) else (request.priority, False)
         beats = cluster.peers.beats.values()
         room = min(max(sum(_BUSY_RUNS - beat.masters for beat in beats), _LEAST_AT_ONCE), _MOST_AT_ONCE)
         return Order(
             request.scenarios, models, costs_s, customer, batch, cluster.unix_s(), priority, request.scouts,
             packs_jobs, room if batch else limits.SCENARIOS, unoffered=cluster.catalogue.unoffered(customer),
-            others=[name for name in names if name not in given],
+            others=[name for name in names if name not in given], parents=parents,
+            keepers=sorted(keepers) if isinstance(request, Submit) else [],
         )  # fmt: skip
 
     async def _note_outdated(self, work: _Work, models: list[str], gone: Gone) -> None:
@@ -283,7 +305,7 @@ class Submissions:
             raise (Refused if piece.refused else Unavailable)(piece.reason)
         if isinstance(piece, Uses):
             work.resolution.close()
-            work.order = await work.order_with(piece.models)
+            work.order = await work.order_with(piece)
             work.resolution = self._start(work.order)
             return await self._next(work, gone)
         return piece
@@ -318,14 +340,15 @@ class Submissions:
         later.builds = sorted(builds)
         return _Outcome(runs, tables, stored_parts, later, [*self._warnings(piece.models), *piece.notes])
 
-    async def _deal(self, dealer: Dealer, runs: list[Resolved]) -> None:
+    async def _deal(self, dealer: Dealer, runs: list[Resolved], masters: list[str]) -> None:
         tasks = self._cluster.tasks
-        await tasks.sliced(dealer.kinds(), _SLICE_KINDS, dealer.deal)
+        await tasks.sliced(dealer.kinds(), _SLICE_KINDS, partial(dealer.deal, masters=masters))
 
         def note_hosts(part: range) -> None:
             for index in part:
                 fields = msgspec.msgpack.decode(runs[index].job, type=dict[str, Raw])
-                job = msgspec.msgpack.encode({**fields, "first_hosts": dealer.first_hosts[index]})
+                hosts = {"first_hosts": dealer.first_hosts[index], "second_hosts": dealer.second_hosts[index]}
+                job = msgspec.msgpack.encode({**fields, **hosts})
                 if len(job) <= MAX_RECORD_BYTES:
                     runs[index].job, runs[index].job_bytes = job, len(job)
 
@@ -353,8 +376,13 @@ class Submissions:
 
     # Placing and storing
 
-    async def _place(self, logs: list[tuple[str, Resolved]], later: Later) -> tuple[list[Slot], DiskUse]:
-        """The runs that wait are only tried on the disks, as the brokers may be others when they start."""
+    async def _place(
+        self, logs: list[tuple[str, Resolved]], runs: int, later: Later
+    ) -> tuple[list[Slot], DiskUse]:
+        """The first `runs` of the logs are runs that begin at once.
+
+        Those that wait are only tried on the disks, as the brokers may be others when they start.
+        """
         cluster = self._cluster
         machines = cluster.topology().machines
         if cluster.tasks.now_s < self._settled_s:  # or the first brokers to start would get every run
@@ -362,24 +390,26 @@ class Submissions:
         await cluster.peers.changed.until(self._all_promises_known, _NEWS_S)
         counts = (beat.counted_batches for beat in cluster.peers.ready().values())
         counted = min([len(cluster.directory.batches), *counts])
-        placer, slots = await disk_budget.placer_beside_waiting_runs(cluster), list[Slot]()
+        placer, slots = await disk_budget.placer_beside_waiting_runs(cluster), dict[int, Slot]()
 
-        def place(log: tuple[str, Resolved]) -> None:
-            name, each = log
+        def place(index: int) -> None:
+            name, each = logs[index]
             size_bytes = each.result_bytes + each.job_bytes
-            slots.append(each.slot(placer.place(name or str(len(slots)), size_bytes, each.loops)))
+            slots[index] = each.slot(placer.place(name or str(index), size_bytes, each.loops))
 
         def try_lump(first: int) -> None:
             kinds = later.kind_of[first :: disk_budget.LUMPS]
             placer.place(str(first), sum(later.kinds[kind].size_bytes for kind in kinds))
 
-        await cluster.tasks.sliced(logs, 200, place)
+        # Brokers get runs in turn. In a sweep's own order, some would get only its costly cases.
+        order = [*Random(runs).sample(range(runs), runs), *range(runs, len(logs))]
+        await cluster.tasks.sliced(order, 200, place)
         await cluster.tasks.sliced(range(min(len(later.names), disk_budget.LUMPS)), 200, try_lump)
-        return slots, DiskUse(counted, *placer.use_bytes())
+        return [slots[index] for index in range(len(logs))], DiskUse(counted, *placer.use_bytes())
 
     def _all_promises_known(self) -> bool:
-        count = len(self._cluster.directory.batches)
-        return all(beat.counted_batches >= count for beat in self._cluster.peers.ready().values())
+        count, beats = len(self._cluster.directory.batches), self._cluster.peers.ready().values()
+        return all(beat.counted_batches >= count or beat.slow for beat in beats)
 
     async def _store_all(self, runs: list[NewRun]) -> bool:
         tasks = self._cluster.tasks

@@ -1,7 +1,8 @@
 """Keeps a broker that cannot follow the directory from leading runs. See journal/bugs/3140.
 
 One failed link can part it from the directory's master, and still leave it a majority for every run. It would
-then miss pauses, cancellations and revocations, so it leads no run meanwhile.
+then miss pauses, cancellations and revocations, so it leads no run meanwhile. If the others cannot carry its
+runs, the directory moves to a member that hears both ends of the link. See journal/without-the-directory.md.
 """
 
 import logging
@@ -15,6 +16,7 @@ log = logging.getLogger(__name__)
 
 PERIOD_S = 0.25
 _LASTING_S = 3.0  # by then the others have missed a dead master too
+_NEEDED_S = 2.0  # a broker that has just started has dialled all its peers by then
 _BLIND_S = 10.0  # longer than any election. Its master may be beyond a cut that no peer reaches across
 
 
@@ -27,6 +29,7 @@ class CutOff:
         self._held = held
         self._balancer = balancer
         self._since_s: float | None = None
+        self._needed_since_s: float | None = None
 
     async def review(self) -> None:
         cluster, held, now_s = self._cluster, self._held, self._cluster.tasks.now_s
@@ -46,3 +49,20 @@ class CutOff:
             self._balancer.hand_over_all(cluster.peers.willing())
         for run in list(held.led) if lacking_s >= _BLIND_S else ():
             cluster.logs.resign(run)
+        self._move_directory(now_s)
+
+    def _move_directory(self, now_s: float) -> None:
+        """While a run lacks memory or a supplier, the master yields to a member that hears more brokers.
+
+        It never moves to one that hears as few, so several failed links cannot send it to and fro.
+        """
+        cluster, beats = self._cluster, self._cluster.peers.beats
+        leads = cluster.directory_log.epoch is not None
+        members = cluster.peers.ready(cluster.logs.members(DIRECTORY)) if leads else {}
+        better = [name for name, beat in members.items() if beat.heard_brokers > len(beats)]
+        if not (better and any(beat.lacks_memory or beat.missed_suppliers for beat in beats.values())):
+            self._needed_since_s = None
+        elif self._needed_since_s is None:
+            self._needed_since_s = now_s
+        elif now_s - self._needed_since_s >= _NEEDED_S:
+            cluster.logs.hand_over(DIRECTORY, max(better, key=lambda name: members[name].heard_brokers))

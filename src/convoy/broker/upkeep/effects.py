@@ -19,7 +19,7 @@ def follow(applied: list[Effect], cluster: Cluster, held: LocalRuns, verdicts: V
         elif isinstance(entry, Batch):
             held.discard([*entry.run_ids(), *entry.table_ids()])
         elif isinstance(entry, entries.Abandoned) and entry.batch not in directory.batches:
-            held.discard([run for run in cluster.logs.names() if run.startswith(entry.batch)])
+            gone.add(entry.batch)
         elif isinstance(entry, entries.Admitted):
             for batch_id, moves in entry.moves.items():
                 # Even one that has ended since: a member that lacks the log must not found it later.
@@ -42,7 +42,8 @@ def follow(applied: list[Effect], cluster: Cluster, held: LocalRuns, verdicts: V
         elif isinstance(entry, entries.TakenIn) and directory.log_fate(entry.batch.id) == "gone":
             gone.add(entry.batch.id)
     if gone:  # by the logs that are here, as a broker that starts goes through years of batches
-        held.discard([log for log in cluster.logs.names() if family(log) in gone])
+        logs = cluster.logs.names(lambda shelf: shelf.family in gone)
+        held.discard([log for log in logs if family(log) in gone])
 
 
 def _held_here(cluster: Cluster, batch_id: str, indexes: list[int]) -> Iterator[str]:

@@ -88,7 +88,7 @@ class Balancer:
             lagging = now_s - self._last_prompt_s >= _STEADY_S
             takers = {name for name in takers if lagging and fit[name].lag_s < cluster.masters.lag_s / 2}
         runs = [run for run, since_s in self._held.led.items() if now_s - since_s >= _STEADY_S]
-        runs = [run for run in runs if unfit or not cluster.masters.is_initialising(run)]
+        runs = [run for run in runs if unfit or not cluster.masters.would_lose_work(run)]
         for _ in range(_HAND_OVERS_AT_ONCE):
             if not takers:
                 return

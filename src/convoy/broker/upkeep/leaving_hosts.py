@@ -1,6 +1,7 @@
-"""Forgets hosts that say so, and short-lived ones that no broker hears. See journal/hosts-can-leave.md.
+"""Forgets hosts that say so, short-lived ones that no broker hears, and customers' own that have hung up.
 
 That bans nobody: a host that dials again with its key is a member again. So a wrong lapse costs nothing.
+See journal/hosts-can-leave.md.
 """
 
 import logging
@@ -10,6 +11,7 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.entries import HostLeft
 from convoy.broker.restore.startup_check import StartupCheck
 from convoy.errors import ConvoyError
+from convoy.scenario.model import own_models
 from convoy.wire.messages.leaving import Farewell
 from convoy.wire.trust.identity import Identity
 
@@ -44,9 +46,8 @@ class LeavingHosts:
     async def review(self) -> None:
         cluster, before = self._cluster, self._unheard_s
         hosts, identities = cluster.masters.hosts, cluster.directory.identities
-        cluster.masters.forget_hosts(
-            [each for each in hosts if identities.has_left(each.supplier, each.name)]
-        )
+        left = [h for h in hosts if own_models.is_own(h.name) or identities.has_left(h.supplier, h.name)]
+        cluster.masters.forget_hosts(left)
         self._unheard_s = {}
         for holder in list(identities.holders()) if cluster.directory_log.epoch is not None else ():
             who, lapse_s = (holder.company, holder.name), identities.lapse_s(holder)

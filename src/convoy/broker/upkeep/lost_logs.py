@@ -10,6 +10,7 @@ It is ended as failed, with its rows readable, and `runs.successors` starts a ne
 
 from collections import defaultdict
 from collections.abc import Set
+from functools import partial
 from itertools import islice
 
 from convoy.broker.cluster.context import Cluster
@@ -30,17 +31,11 @@ _ANSWER_S = 5.0
 async def find(cluster: Cluster, lost: Set[str]) -> dict[str, Copies]:
     """The logs that no other broker holds, or that have no majority without these. The others must answer."""
     directory = cluster.directory
-    found: dict[str, Copies] | None = None
-    suspects, brokers = list(directory.batches), directory.brokers.keys() - lost
-    for _ in range(2):  # one count can miss a log that moves between two answers
-        survey = replica_survey.take(cluster, suspects, brokers, directory.version)
-        now = {log: copies async for log, copies in survey if _is_lost(directory, log, copies, lost)}
-        found = now if found is None else {log: copies for log, copies in now.items() if log in found}
-        suspects = sorted({family(log) for log in found})
-    return found or {}
+    is_lost = partial(_is_lost, directory, lost)
+    return await replica_survey.twice(cluster, directory.brokers.keys() - lost, is_lost)
 
 
-def _is_lost(directory: Directory, log: str, copies: Copies, lost: Set[str]) -> bool:
+def _is_lost(directory: Directory, lost: Set[str], log: str, copies: Copies) -> bool:
     best = max(copies.values(), key=lambda copy: (copy.position, bool(copy.sets)))
     if any(copy.deleted for copy in copies.values()):
         return False

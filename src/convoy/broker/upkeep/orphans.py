@@ -29,6 +29,13 @@ class Sweeper:
         """Of a run that a host has a copy of."""
         return self._logs.ended(run) or self._directory.log_fate(run) == "gone"
 
+    def _is_whole(self, batch: str) -> bool:
+        """Whether every run of the batch should have a log, so that none of those need be looked at."""
+        directory = self._directory
+        stages = directory.backlogs[batch].stages if batch in directory.backlogs else b""
+        lacks_logs = Stage.WAITING in stages or Stage.DROPPED in stages or directory.deleted_runs(batch)
+        return directory.log_fate(batch) == "committed" and not lacks_logs
+
     async def sweep(self) -> None:
         """Free the logs of deleted runs, and of submissions whose broker died before the commit."""
         self._logs.fold_deletions(cache(lambda batch: self._directory.log_fate(batch) == "gone"))
@@ -48,7 +55,9 @@ class Sweeper:
             elif self._directory.stage(run) < Stage.ADMITTED:
                 unadmitted.append(run)
 
-        await self._tasks.sliced(self._logs.names(), _LOOKUPS_A_SLICE, judge)
+        is_whole = cache(self._is_whole)
+        logs = self._logs.names(lambda shelf: not is_whole(shelf.family))
+        await self._tasks.sliced(logs, _LOOKUPS_A_SLICE, judge)
         if begun:
             # A run begins only once the directory has saved its batch.
             await self._directory_log.catch_up()

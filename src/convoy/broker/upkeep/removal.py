@@ -7,7 +7,6 @@ import logging
 from contextlib import suppress
 
 from convoy.broker.cluster.context import Cluster
-from convoy.broker.directory import batches
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.entries import BrokerRemoved
 from convoy.broker.runs import replica_survey
@@ -54,19 +53,17 @@ class BrokerRemoval:
         if not brokers <= cluster.peers.beats.keys():
             return
         removed = directory.counted_out
-        suspects, missing = list(directory.batches), None
-        for _ in range(2):  # one count can miss a log that moves between two answers
-            found = replica_survey.take(cluster, suspects, brokers, directory.version)
-            lacking = {
-                name
-                async for name, copies in found
-                if replica_survey.is_nowhere(copies, removed) and directory.stage(name) >= Stage.OPEN
-            }
-            missing = lacking if missing is None else missing & lacking
-            suspects = sorted({batches.split(name)[0] for name in missing})
+        missing = await replica_survey.twice(
+            cluster,
+            brokers,
+            lambda name, copies: (
+                replica_survey.is_nowhere(copies, removed) and directory.stage(name) >= Stage.OPEN
+            ),
+            lambda shelf: bool(shelf.members) and removed.isdisjoint(shelf.members),
+        )
         if version == directory.brokers_version:
             self._checked_lives = lives
-            for name in sorted(missing or ()):
+            for name in sorted(missing):
                 evidence = f"the brokers have lost run {name}, or have old copies only"
                 log.error("%s; see `convoy broker give-up`", evidence)
                 # The directory knows only where a log began. It may have been on any brokers since.

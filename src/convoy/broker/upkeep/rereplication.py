@@ -113,15 +113,16 @@ class Rereplication:
 
     async def _audit(self, version: int) -> None:
         cluster = self._cluster
-        misplaced: list[str] = []
+        has_ended: dict[str, bool] = {}  # of each misplaced log
 
         def look(name: str) -> None:
             if self._wanted(name) is not None:
-                misplaced.append(name)
+                has_ended[name] = cluster.logs.ended(name)
 
-        await cluster.tasks.sliced(cluster.logs.names(), _LOOKUPS_A_SLICE, look)
+        names = cluster.logs.names(lambda shelf: not self._is_well_placed(shelf.members))
+        await cluster.tasks.sliced(names, _LOOKUPS_A_SLICE, look)
         # Every replica takes them in the same order, and those of runs under way first.
-        misplaced.sort(key=lambda name: (name != DIRECTORY, cluster.logs.ended(name), name))
+        misplaced = sorted(has_ended, key=lambda name: (name != DIRECTORY, has_ended[name], name))
         self._waiting = deque(name for name in misplaced if name not in self._moving)
         self._obstacles = {name: self._obstacles[name] for name in misplaced if name in self._obstacles}
         self._audited_version = version
@@ -135,13 +136,18 @@ class Rereplication:
         members, brokers = cluster.logs.members(name), self._topology.machines
         if not members or not brokers or name in self._exempt:
             return None
-        # Whether a log must move depends on its members alone, which many logs share.
-        if (key := frozenset(members)) in self._well_placed or key == {*self._best(members, list(brokers))}:
-            self._well_placed.add(key)
+        if self._is_well_placed(members):
             return list(members) if cluster.logs.changing(name) else None
-        if key - cluster.directory.brokers.keys() - cluster.directory.removed:
+        if {*members} - cluster.directory.brokers.keys() - cluster.directory.removed:
             return None  # this broker's directory is behind
         return self._best(members, ranked(name, brokers))
+
+    def _is_well_placed(self, members: Sequence[str]) -> bool:
+        """Whether a log must move depends on its members alone, which many logs share."""
+        key = frozenset(members)
+        if key not in self._well_placed and key == {*self._best(members, list(self._topology.machines))}:
+            self._well_placed.add(key)
+        return key in self._well_placed
 
     def _best(self, members: Sequence[str], order: list[str]) -> list[str]:
         """A lost member stays unless a live broker can take its place without crowding a site or a machine.

@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from msgspec import msgpack, structs
@@ -14,16 +15,15 @@ from convoy.broker.archive.stores import Missing, Spoilt
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.batches import Batch
-from convoy.broker.runs.reading import ask_replicas
+from convoy.broker.runs.reading import ask_replicas, exchange_records
 from convoy.broker.runs.status import Surveyor
 from convoy.broker.runs.table_store import TableStore
 from convoy.broker.runs.verdicts import Verdicts
 from convoy.broker.upkeep.reading_back import have_read_back
 from convoy.errors import Refused, Unavailable
-from convoy.master.runlog import ExchangeRecord
 from convoy.text import listed
 from convoy.wire.formats import blocks
-from convoy.wire.messages.peers import ReadBack, ReadExchange, ReadJob, ReadRows
+from convoy.wire.messages.peers import LAST_SPAN, ReadBack, ReadExchange, ReadJob, ReadRows
 from convoy.wire.messages.requests import GetVerdicts, Rows
 from convoy.wire.messages.status import ENDED, RunStatus
 from convoy.wire.messages.verdicts import Judgement
@@ -151,16 +151,12 @@ class Sealer:
                 return await self._tables.first_job(run), {}, []
             return None, {}, []
         job = await self._ask(ReadJob(run, status.served_step >= 0), bytes)
-        exchange = await self._exchange(run) if status.served_step >= 0 else {}
+        ask = partial(self._ask, answer_type=bytes)
+        exchange = await exchange_records(run, ask) if status.served_step >= 0 else {}
+        has_failed_in_span = exchange and status.coupling and status.state == "failed"
+        if has_failed_in_span and (span := await ask(ReadExchange(run, LAST_SPAN))):
+            exchange[LAST_SPAN] = span
         return job, exchange, (await self._ask(ReadRows(run, 0, _PAGE_BYTES), Rows)).blocks
-
-    async def _exchange(self, run: str) -> dict[int, bytes]:
-        """Its records, by their places."""
-        if not (head := await self._ask(ReadExchange(run, 0), bytes)):
-            return {}
-        first, last = msgpack.decode(head, type=ExchangeRecord).parts or (0, -1)
-        places = range(first + 1, last + 2)
-        return {0: head} | {place: await self._ask(ReadExchange(run, place), bytes) for place in places}
 
     async def _add_run(
         self,

@@ -1,6 +1,6 @@
 """Tells the archives what the directory has deleted or expired, so that no recovery brings it back.
 
-It also marks each change of a `keep`, so that brokers which have forgotten one cannot have its batch pruned.
+It also writes the `keep_marks`, so that brokers which have forgotten what is to be kept cannot prune it.
 
 This is a chore of its own, so a deletion never waits for a batch that is slow to archive.
 """
@@ -39,14 +39,16 @@ class Tombstones:
             await self._catch_up(name, readme)
             self.troubles.pop(name, None)
         except Unavailable as error:
-            self.troubles[name] = f"a deletion has no tombstone yet, or a keep no mark: {error}"
+            self.troubles[name] = (
+                f"a deletion has no tombstone yet, or a keep or the retention no mark: {error}"
+            )
             await self._cluster.tasks.sleep(_REST_S)
         finally:
             self._busy.remove(name)
 
     async def _catch_up(self, name: str, readme: bytes) -> None:
         directory, now_s = self._cluster.directory, self._cluster.tasks.now_s
-        wanted = directory.keep_marks, directory.tombstones  # a keep's end must be there before a deletion
+        wanted = directory.keep_marks.all, directory.tombstones  # in this order, as they qualify tombstones
         if any(wanted) and (name not in self._held or now_s > self._held[name][2] + _LISTING_S):
             self._held[name] = await self._stores.marks(name), readme, now_s
         held = self._held[name][0] if name in self._held else set()

@@ -1,5 +1,6 @@
 """`convoy archive`: what only an operator does to an archive. Brokers only add files to it."""
 
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -30,6 +31,12 @@ def _ask(profile: Path | None) -> admin.Archives:
 
     with Client(profile) as client:
         return client.session.ask(admin.GetArchives(), admin.Archives)
+
+
+def _ask_same(cluster: str, config: Path | None, profile: Path | None) -> admin.Archives:
+    if (answer := _ask(profile)).cluster != cluster:
+        raise Refused(f"nothing was done, as {config} and the profile are of different clusters")
+    return answer
 
 
 def _find(config: Path | None, profile: Path | None) -> tuple[str, list[settings.Place]]:
@@ -81,11 +88,7 @@ def prune(
     """Remove the batches and the rows that the running cluster lists as deleted or expired."""
     cluster, places = _find(config, profile)
 
-    def ask() -> admin.Archives:
-        if (answer := _ask(profile)).cluster != cluster:
-            raise Refused(f"nothing was removed, as {config} and the profile are of different clusters")
-        return answer
-
+    ask = partial(_ask_same, cluster, config, profile)
     shelves = {place.name: Shelf(place.open(), cluster) for place in places}
     outcomes = dict(zip(shelves, pruning.prune([*shelves.values()], ask, dry_run), strict=True))
     if as_json:
@@ -115,9 +118,9 @@ def _explain(name: str, pruned: pruning.Pruned) -> None:
     if pruned.unknown:
         complain(
             f"{name}: this cluster does not know {listed(pruned.unknown)} in its own folder. If its brokers "
-            "were put back to an earlier state, they may have forgotten a `keep` too: remove nothing, and "
-            "found a new cluster with `convoy broker recover`. If a copy of its brokers wrote these, stop "
-            "that copy, move them out of the archive, and prune again. --json lists them all"
+            "were put back to an earlier state, they may have forgotten what is to be kept: remove nothing, "
+            "and found a new cluster with `convoy broker recover`. If a copy of its brokers wrote these, "
+            "stop that copy, move them out of the archive, and prune again. --json lists them all"
         )
     if pruned.error:
         complain(f"{name}: was not pruned in full: {pruned.error}")
@@ -127,10 +130,10 @@ def _explain(name: str, pruned: pruning.Pruned) -> None:
 def adopt(config: Config = None, profile: Profile = None) -> None:
     """Give the batches that Convoy 0.6.0 or older archived to this cluster, so that it may prune them."""
     cluster, places = _find(config, profile)
-    problems = []
+    answer, problems = _ask_same(cluster, config, profile), []
     for place in places:
         try:
-            given = Shelf(place.open(), cluster).inherit()
+            given = Shelf(place.open(), cluster).inherit({*answer.batches} - {*answer.recovered})
             say(f"{place.name}: {given:,} older batches belong to cluster {cluster}")
         except OSError as error:
             problems.append(f"{place.name}: {error.strerror or error}")

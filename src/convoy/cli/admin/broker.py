@@ -38,16 +38,21 @@ Wait = Annotated[bool, typer.Option("--wait", help="Return once the others hold 
 
 
 def _ask(
-    profile: Path | None, request: rq.Request, expected: type[R], doubtful: Callable[[R], bool] | None = None
+    profile: Path | None,
+    request: rq.Request,
+    expected: type[R],
+    is_suspect: Callable[[R], bool] | None = None,
 ) -> R:
     from convoy.client.api import Client
 
     with Client(profile) as client:
-        return client.session.ask(request, expected, doubtful)
+        return client.session.ask(request, expected, is_suspect)
 
 
 def _brokers(profile: Path | None, survival: bool = False) -> rq.BrokerList:
-    return _ask(profile, rq.GetBrokers(survival=survival), rq.BrokerList, doubtful=lambda reply: reply.stale)
+    return _ask(
+        profile, rq.GetBrokers(survival=survival), rq.BrokerList, is_suspect=lambda reply: reply.stale
+    )
 
 
 def _delay(name: str, reason: str) -> str:

@@ -15,6 +15,7 @@ import typer
 from convoy.cli.base import model_access
 from convoy.cli.base.logs import start_logging
 from convoy.cli.base.output import print_json, say, table
+from convoy.client.base.wording import size
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.host.owner import access_log, config, cpu_mask, status_file
 from convoy.text import listed
@@ -104,7 +105,7 @@ def host(
     settings.load_credentials()
     if settings.lacks_vault_secret:
         logging.getLogger(__name__).warning(config.NO_VAULT_SECRET)
-    from convoy.host.service import serve
+    from convoy.host.main import serve
 
     serve(settings, path.absolute())
 
@@ -198,7 +199,6 @@ def move(
 
     brokers = asyncio.run(moving.move(invitation, path or context.obj))
     say(f"This host now works for the brokers at {listed(brokers.values())}. Start its agent again")
-    say("What your other hosts have closed holds there only once they have moved too")
 
 
 @app.command()
@@ -273,17 +273,23 @@ def show_audit(
 
 @app.command()
 def usage(context: typer.Context, path: ConfigFile = None, as_json: Json = False) -> None:
-    """Add up the audit log's instances and CPU time, by month, customer and model."""
-    from convoy.host.commands.usage import add_up
+    """Add up the audit log's instances and CPU time, by month, customer and model, and the kept states."""
+    from convoy.host.commands.usage import add_up, kept_states
 
-    sums = add_up(access_log.entries(_load(context, path)))
+    settings = _load(context, path)
+    sums, kept = add_up(access_log.entries(settings)), kept_states(settings)
     if as_json:
-        print_json({"usage": sums})
+        print_json({"usage": sums, "kept": kept})
         return
     rows = (
         [u.month, u.customer, u.model, u.instances, f"{u.cpu_s:,.1f}", f"{u.scout_cpu_s:,.1f}"] for u in sums
     )
     table(["month", "customer", "model", ">instances", ">CPU s", ">of it, scouts"], rows)
+    if kept is None:
+        say("The vault cannot be read, so its kept states are not listed.")
+    elif kept:
+        say(f"States are kept for {settings.kept_days:g} days, up to {size(settings.kept_bytes)} a customer:")
+        table(["customer", ">states", ">size"], ([k.customer, k.states, size(k.size_bytes)] for k in kept))
 
 
 @app.command()

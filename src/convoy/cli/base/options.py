@@ -30,7 +30,8 @@ Timeout = Annotated[
 Priority = Annotated[int, typer.Option(min=-1000, max=1000, help="Higher goes first.")]
 
 Output = Annotated[
-    Path, typer.Option("--output", "-o", help="A .parquet, .csv or .mf4 file, or a folder for a file a run.")
+    Path,
+    typer.Option("--output", "-o", help="A .parquet, .csv, .mf4 or .mat file, or a folder for a file a run."),
 ]
 FolderFormat = Annotated[
     Format | None, typer.Option("--format", help="Of files in a folder [default: parquet].")
@@ -43,4 +44,7 @@ Signals = Annotated[
 ]
 Start = Annotated[float | None, typer.Option("--from", metavar="SECONDS", help="Leave out earlier rows.")]
 Stop = Annotated[float | None, typer.Option("--to", metavar="SECONDS", help="Leave out later rows.")]
+Inputs = Annotated[
+    bool, typer.Option("--inputs", help="Add what each connected input was given for each step.")
+]
 Every = Annotated[int, typer.Option(min=1, metavar="N", help="Keep every N-th step.")]

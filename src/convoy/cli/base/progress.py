@@ -1,6 +1,7 @@
 """Following runs as they go, on standard error: a live display on a terminal, and sparse lines in a log."""
 
 import sys
+import threading
 import time
 from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING
@@ -19,6 +20,34 @@ _LINE_GAP_S = 5.0
 _LONGEST_LINE_GAP_S = 300.0
 
 
+class RowCounter:
+    """Says now and then how many rows have been computed, as long as it is entered."""
+
+    def __init__(self, total: int) -> None:
+        self._total, self._counts, self._is_over = total, list[int](), threading.Event()
+        self.add = self._counts.append  # any thread may call it
+        self._thread = threading.Thread(target=self._tell, daemon=True)
+
+    def __enter__(self) -> "RowCounter":
+        self._thread.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._is_over.set()
+        self._thread.join()
+
+    def _tell(self) -> None:
+        began_s = time.monotonic()
+        while not self._is_over.wait(_gap_s(time.monotonic() - began_s)):
+            rows = min(sum(self._counts), self._total)
+            text = f"{rows:,} of {self._total:,} rows" if rows else "no rows yet"
+            say(f"{time.strftime('%H:%M:%S')} {text}", err=True)
+
+
+def _gap_s(age_s: float) -> float:
+    return min(max(_LINE_GAP_S, age_s / 10), _LONGEST_LINE_GAP_S)
+
+
 def follow(updates: Iterable[list[RunStatus]]) -> list[RunStatus]:
     """Show each update, and return the last."""
     return _follow_live(updates) if sys.stderr.isatty() else _follow_in_lines(updates)
@@ -34,7 +63,7 @@ def _follow_in_lines(updates: Iterable[list[RunStatus]]) -> list[RunStatus]:
         trouble, before = (set(whole.waiting_for), "failed" in whole.states), trouble
         if (now_s >= due_s or trouble != before) and not ENDED.issuperset(whole.states):
             say(f"{time.strftime('%H:%M:%S')} {headline(runs)}", err=True)
-            due_s = now_s + min(max(_LINE_GAP_S, (now_s - began_s) / 10), _LONGEST_LINE_GAP_S)
+            due_s = now_s + _gap_s(now_s - began_s)
     return runs
 
 

@@ -4,7 +4,6 @@ from collections.abc import Sequence
 
 from convoy.cli.base.output import say, table
 from convoy.client.base.wording import count, duration, moment, size, warned
-from convoy.client.progress.advice import reason_of
 from convoy.client.progress.overview import overview, times_left_s
 from convoy.wire.messages.requests import Unlisted
 from convoy.wire.messages.status import ENDED, LoopStatus, RunStatus
@@ -26,8 +25,10 @@ def headline(runs: Sequence[RunStatus], unlisted: Unlisted | None = None) -> str
         parts.append(f"waiting for {', '.join(lacking)}")
     if held_up := sum(bool(run.held_up) for run in runs):
         parts.append(f"{count(held_up, 'run')} held up")
-    if doubtful := sum(bool(run.warnings) for run in runs) + (unlisted.warned if unlisted else 0):
-        parts.append(f"{count(doubtful, 'run')} with warnings")
+    if with_warnings := sum(bool(run.warnings) for run in runs) + (unlisted.warned if unlisted else 0):
+        parts.append(f"{count(with_warnings, 'run')} with warnings")
+    if coupled := sum(bool(run.coupling) for run in runs):
+        parts.append("not exact" if coupled == len(runs) else f"{count(coupled, 'run')} not exact")
     if whole.recoveries and not unlisted:
         parts.append(count(whole.recoveries, "recovery", "recoveries"))
     return "; ".join(parts)
@@ -68,7 +69,10 @@ def remark(run: RunStatus) -> str:
         return run.notes[-1]
     if run.warnings:
         return warned(run.warnings)
-    return f"recovered {', '.join(dict.fromkeys(r.unit for r in run.recoveries))}" if run.recoveries else ""
+    if run.recoveries:
+        return f"recovered {', '.join(dict.fromkeys(r.unit for r in run.recoveries))}"
+    origin = f"from {run.start_from.run} at {run.start_from.at:.12g} s" if run.start_from else ""
+    return "; ".join(filter(None, ["not exact" if run.coupling else "", origin]))
 
 
 def show_runs(runs: Sequence[RunStatus], everything: bool = False, unlisted: Sequence[Unlisted] = ()) -> None:
@@ -125,6 +129,10 @@ def show_run(run: RunStatus) -> None:
     say(f"{run.name} ({run.id}): {run.state}", bold=True)
     say(f"  batch {run.batch}{_submitted(run)}" + (f", master {run.master}" if run.master else ""))
     say(f"  {_progress(run)}")
+    if run.coupling:
+        say(f"  {run.coupling.label}")
+    if run.start_from:
+        say(f"  starts from {run.start_from.run} at {run.start_from.at:.12g} s")
     if run.cancelled_by:
         say(f"  {_cancelled(run)}")
     if run.stopped_by:
@@ -154,7 +162,7 @@ def show_run(run: RunStatus) -> None:
         indent="  ",
     )
     for loop in run.loops:
-        _show_loop(loop)
+        _show_loop(loop, run.id)
     for heading, rebuilt in (("recovered", run.recoveries), ("moved", run.moves)):
         if rebuilt:
             say()
@@ -181,22 +189,18 @@ def _progress(run: RunStatus) -> str:
     return text if (took_s := run.took_s()) is None else f"{text} in {duration(took_s)}"
 
 
-def _show_loop(loop: LoopStatus) -> None:
+def _show_loop(loop: LoopStatus, run_id: str) -> None:
     say()
     say(f"  loop of {', '.join(loop.units)}", bold=True)
     trips = sorted(loop.round_trips_s.items(), key=lambda trip: -trip[1])
     say(f"    {loop.steps_per_round_trip:,.1f} steps a round trip")
     if trips:
         say(f"    round trips: {', '.join(f'{supplier} {duration(seconds)}' for supplier, seconds in trips)}")
-    if loop.scout_cpu_s or loop.window_steps:
-        window = f"window of {loop.window_steps:,} steps, " if loop.window_steps else ""
-        say(
-            f"    scouts: {window}{loop.scout_steps_per_step:,.1f} scout steps a step, "
-            f"{duration(loop.scout_cpu_s)} of CPU, {size(loop.scout_bytes)} sent"
-        )
+    if loop.scout_cpu_s:
+        say(f"    scouts: {duration(loop.scout_cpu_s)} of CPU, {size(loop.scout_bytes)} sent")
     if loop.reused_steps:
         say(f"    {loop.reused_steps:,} steps were guessed from an earlier run")
     if loop.scouts_off:
         say(f"    scouts are off: {loop.scouts_off}", colour="yellow")
     elif loop.limit:
-        say(f"    limited by {reason_of(loop.limit)}")
+        say(f"    `convoy explain {run_id}` says what limits it")

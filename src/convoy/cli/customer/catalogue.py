@@ -100,6 +100,7 @@ def _describe(model: Interface, offered: Models) -> None:
     for heading, variables in (
         ("input", model.inputs),
         ("output", model.outputs),
+        ("local", model.locals),
         ("parameter", model.parameters),
     ):
         if variables:

@@ -14,7 +14,7 @@ from convoy.client.compare.tolerances import by_pattern
 from convoy.text import listed
 
 if TYPE_CHECKING:
-    from convoy.client.compare.comparison import Comparison, Difference
+    from convoy.client.compare.comparison import Change, Comparison, Difference
 
 _AMOUNT = "[PATTERN=]X"
 _SHOWN = 15
@@ -44,7 +44,7 @@ def compare(
     as_json: options.Json = False,
     profile: options.Profile = None,
 ) -> None:
-    """Show which models and settings changed, and where and how far the results differ.
+    """Show which models, settings, verdicts and figures changed, and where and how far the results differ.
 
     The runs of two batches are paired by name. `previous` as BEFORE is the run or batch before AFTER.
     Each tolerance may be repeated, for other signals. Without one, bits must be equal.
@@ -94,6 +94,10 @@ def _section(headings: Sequence[str], rows: Sequence[Sequence[object]]) -> None:
         say(f"  and {len(rows) - _SHOWN:,} more; --json has them all")
 
 
+def _changes(heading: str, changes: Sequence["Change"]) -> None:
+    _section([heading, "before", "after"], [[c.what, c.before or "-", c.after or "-"] for c in changes])
+
+
 def _show_pair(pair: "Comparison", tolerant: bool) -> None:
     say(f"{pair.name} ({pair.before} → {pair.after}): {pair.verdict}", bold=True)
     for caveat in pair.caveats:
@@ -106,8 +110,10 @@ def _show_pair(pair: "Comparison", tolerant: bool) -> None:
         say(f"  The type, shape, unit or items of {listed(pair.redefined)} have changed.")
     elif pair.rows and not pair.differences:
         say(f"  What both have is the same, bit for bit: {count(pair.rows, 'row')}.")
-    for heading, changes in (("unit", pair.models), ("setting", pair.changes)):
-        _section([heading, "before", "after"], [[c.what, c.before or "-", c.after or "-"] for c in changes])
+    _changes("unit", pair.models)
+    _changes("interface", pair.interfaces)
+    _changes("setting", pair.changes)
+    _changes("outcome", pair.outcomes)
     _section(
         ["signal", ">from step", "before", "after", ">rows", ">by at most", ">moved", "tolerance"],
         [
@@ -142,8 +148,21 @@ def _show_batches(comparisons: Sequence["Comparison"]) -> None:
         ["model before", "model after", ">runs"],
         [[before or "-", after or "-", runs] for (before, after), runs in builds.most_common()],
     )
+    _changes("interface", [change for each in comparisons for change in each.interfaces])
     settings = Counter(change.what for each in comparisons for change in each.changes)
     _section(["changed", ">runs"], settings.most_common())
+    outcomes = [(each, change) for each in ranked(comparisons) for change in each.outcomes]
+    _section(
+        ["name", "verdict before", "verdict after"],
+        [[each.name, c.before, c.after] for each, c in outcomes if c.what == "verdict"],
+    )
+    by_what: dict[str, list[tuple[str, str | None, str | None]]] = {}
+    for each, change in (pair for pair in outcomes if pair[1].what != "verdict"):
+        by_what.setdefault(change.what, []).append((each.name, change.before, change.after))
+    _section(
+        ["changed", ">runs", "such as", "before", "after"],
+        [[what, len(found), *found[0]] for what, found in by_what.items()],
+    )
     _section(
         ["name", "before", "after", "result", ">moved", "most in", ">by", "first difference", "new models"],
         [_batch_row(each) for each in ranked(comparisons) if each.verdict != "identical"],

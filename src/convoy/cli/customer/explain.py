@@ -90,8 +90,8 @@ def _show_run(run: RunForecast) -> None:
     say(f"  The limit is {run.reason}.")
     if run.remedy:
         say(f"  {run.remedy}")
-    if run.may_gain_by_tuning:
-        say("  `convoy tune` looks for declarations that make it faster, and measures their error.")
+    if run.may_gain_by_coupling:
+        say("  If its models have adaptive solvers, `[coupling]` makes it faster, but not exact.")
     if run.cycle and not run.limit:  # with scouts, the slowest cycle in lockstep may not matter at all
         say()
         say(f"The limiting loop holds {', '.join(run.units)}. Its slowest cycle:", bold=True)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from convoy.cli.base import model_access, options
 from convoy.errors import ConvoyError, Refused
 from convoy.reference.process import HANG_TIMEOUT_S
+from convoy.scenario.model import own_models
 
 if TYPE_CHECKING:
     from convoy.client.base.files import Written
@@ -25,6 +26,7 @@ def reference(
         typer.Option(metavar="DIR", help="Holds SUPPLIER/MODEL.fmu [default: models, beside or above FILE]."),
     ] = None,
     overlays: options.Overlays = None,
+    inputs: options.Inputs = False,
     signals: options.Signals = None,
     start_s: options.Start = None,
     stop_s: options.Stop = None,
@@ -58,6 +60,7 @@ def reference(
     On the same platform, a cluster's result has the same bits and the same digest.
     """
     from convoy.cli.base.output import show_notes
+    from convoy.cli.base.progress import RowCounter
     from convoy.cli.customer.results import report_written
     from convoy.client.api import load_scenarios
     from convoy.client.base.files import Written, is_one_table
@@ -66,8 +69,9 @@ def reference(
     from convoy.client.results.selection import Selection
     from convoy.reference.results import reference_results
 
-    selection = Selection(tuple(signals or ()), start_s, stop_s, every)
+    selection = Selection(tuple(signals or ()), start_s, stop_s, every, inputs)
     scenarios = load_scenarios(files, set=overlays or ())
+    has_suppliers = any(not own_models.is_path(u.model) for each in scenarios for u in each.units.values())
     one_table = is_one_table(output, len(scenarios), format)
     paths = [] if one_table else destinations(output, [Owner(each.name) for each in scenarios], format)
 
@@ -82,16 +86,21 @@ def reference(
                 set_aside(path, [], failure)
             return failure
 
-    with reference_results(
-        scenarios,
-        models or _models_near(files[0]),
-        selection,
-        hang_timeout_s,
-        jobs,
-        replace(model_access.from_options(shared, forward, absent, network), images=not once),
-        _seconds(date) if date else None,
-    ) as results:
+    with (
+        RowCounter(sum(round(each.stop_s / each.step_s) + 1 for each in scenarios)) as counter,
+        reference_results(
+            scenarios,
+            models or (_models_near(files[0]) if has_suppliers else Path()),
+            selection,
+            hang_timeout_s,
+            jobs,
+            replace(model_access.from_options(shared, forward, absent, network), images=not once),
+            _seconds(date) if date else None,
+            counter.add,
+        ) as results,
+    ):
         show_notes([*dict.fromkeys(said for result in results for said in result.plan.stated.remarks)])
+        show_notes([*dict.fromkeys(r.plan.coupled.within.label for r in results if r.plan.coupled)])
         at_once = jobs or len(os.sched_getaffinity(0))
         if one_table:
             written = _write_table(results, output, at_once)

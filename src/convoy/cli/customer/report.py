@@ -11,7 +11,7 @@ from convoy.client.api import Client
 from convoy.client.reports import report_columns
 from convoy.client.reports.report import Report
 from convoy.client.reports.report_files import writer_of
-from convoy.client.reports.verdict import headline, number
+from convoy.client.reports.verdict import as_written, headline, number, subject
 
 _SHOWN_PARAMETERS = 6
 
@@ -83,10 +83,10 @@ def _show_run(found: Report) -> None:
         ["check", "result", "signal", ">min", ">max", ">worst", "unit", ">at step", ">outside from step"],
         [
             [
-                *(c.name, words[c.passed], c.signal, number(c.min), number(c.max), number(c.worst)),
+                *(c.name, words[c.passed], subject(c), number(c.min), number(c.max), number(c.worst)),
                 *(c.unit, c.worst_step, c.first_step),
             ]
-            for c in run.checks
+            for c in map(as_written, run.checks)
         ],
     )
     table(["figure", ">value", "unit"], [[f.name, number(f.value) or "none", f.unit] for f in run.figures])

@@ -19,9 +19,10 @@ def results(
     partial: Annotated[
         bool, typer.Option("--partial", help="Write the saved rows of unfinished runs.")
     ] = False,
-    inputs: Annotated[
-        bool, typer.Option("--inputs", help="Add what each connected input was given for each step.")
+    units: Annotated[
+        bool, typer.Option("--units", help="End a CSV file's headings in their units: pack.voltage [V].")
     ] = False,
+    inputs: options.Inputs = False,
     signals: options.Signals = None,
     start_s: options.Start = None,
     stop_s: options.Stop = None,
@@ -45,6 +46,7 @@ def results(
             every=every,
             partial=partial,
             inputs=inputs,
+            units=units,
         )
     report_written(written, output, as_json)
 
@@ -63,8 +65,8 @@ def report_written(written: Sequence[Written], output: Path, as_json: bool) -> N
         elif each.partial and each.state:
             caveat = f"{each.name} ({each.run}) {unfinished(each.state)}, so its result is partial."
             say(caveat, err=True, colour="yellow")
-    if doubtful := [each for each in done if each.warnings]:
-        more = f" Units warned in {count(len(doubtful) - 1, 'other run')} too." if doubtful[1:] else ""
-        say(f"{doubtful[0].name}: {warned(doubtful[0].warnings)}.{more}", err=True, colour="yellow")
+    if warning := [each for each in done if each.warnings]:
+        more = f" Units warned in {count(len(warning) - 1, 'other run')} too." if warning[1:] else ""
+        say(f"{warning[0].name}: {warned(warning[0].warnings)}.{more}", err=True, colour="yellow")
     if len(done) < len(written):
         raise typer.Exit(1)

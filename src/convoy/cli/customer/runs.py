@@ -49,7 +49,7 @@ def submit(
     """Submit scenarios as one batch: all are accepted, or none.
 
     With --wait, the exit status is 1 unless every run finished and passed its checks. Interrupting the wait
-    leaves the runs going.
+    leaves the runs going, but those with a model of your own stall until `convoy status --wait`.
     """
     if only_id and as_json:
         raise Refused("give either --id or --json")
@@ -113,6 +113,8 @@ def _report_batch(
     say(f"Submitted batch {accepted.batch}: {what}.", err=as_json)
     show_notes(accepted.notes)
     if not (wait or timeout_s):
+        if client.own_host.is_hosting:
+            complain(f"Nothing hosts your own models until you run: convoy status {accepted.batch} --wait")
         if as_json:
             print_json(document)
         else:
@@ -200,8 +202,8 @@ def status(
             reply = ask(targets or (), brief=not as_json, summary=summary)
             runs, older_runs, stale, unlisted = reply.runs, reply.older_runs, reply.stale, reply.unlisted
             if stale:
-                doubt = "this may be out of date" if targets else "the newest batches may be missing"
-                complain(f"The broker that answered has no majority, so {doubt}.")
+                caveat = "this may be out of date" if targets else "the newest batches may be missing"
+                complain(f"The broker that answered has no majority, so {caveat}.")
     if as_json:
         remarks = {"older_runs": older_runs, "stale": stale}
         print_json({"runs": runs} | {key: value for key, value in remarks.items() if value})

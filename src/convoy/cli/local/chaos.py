@@ -42,6 +42,7 @@ def chaos(
     mixed: Annotated[
         bool, typer.Option(help="Add units' own steps, same-step wires, means and events.")
     ] = False,
+    coupled: Annotated[bool, typer.Option(help="Couple the scenarios within a band.")] = False,
     images: Annotated[bool, typer.Option(help="Without, models' own saved states are used.")] = True,
     open_runs: OpenRuns = 6,
     seats: Seats = None,
@@ -56,7 +57,7 @@ def chaos(
     say(f"Faults for {seconds:g} s; then the runs finish, and are checked. All is kept in {folder}", err=True)
     chosen = chaos.Options(
         example, runs, steps, seed, brokers, replicas, witness, open_runs, seats, scoutless=scoutless,
-        sites=sites, mixed=mixed, images=images,
+        sites=sites, mixed=mixed, coupled=coupled, images=images,
     )  # fmt: skip
     verify(chaos.run(folder, chosen, seconds, gap), as_json)
 

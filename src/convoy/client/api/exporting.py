@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 from convoy.client.api.following import JOBS_AT_ONCE, Target, unreadable
-from convoy.client.api.reading import Reading, Unfinished, patterns_of
+from convoy.client.api.reading import Reading, Unfinished, lacks_rows
 from convoy.client.base.files import Format, Written, is_one_table, stopping
 from convoy.client.base.parallel import RUNS_AT_ONCE, in_parallel
 from convoy.client.batches.folder import Owner, destinations, set_aside
@@ -36,30 +36,21 @@ class Exporting(Reading):
         every: int = 1,
         partial: bool = False,
         inputs: bool = False,
+        units: bool = False,
     ) -> list[Written]:
         """Write the target's results into the folder `output`, or into the one file `output`.
 
         Several runs in one file are laid out as by `batch_table`. A run that cannot be written does not
         keep the others back: its entry has an `error`, and an earlier file in its place is set aside.
         """
-        runs, wanted, output = self._within_reach(self.status(target)), patterns_of(signals), Path(output)
-        attempts = _Attempts(
-            self,
-            runs,
-            lambda run: self.result(
-                run,
-                signals=wanted,
-                start_s=start_s,
-                stop_s=stop_s,
-                every=every,
-                partial=partial,
-                inputs=inputs,
-            ),
-        )
+        runs, output = self._within_reach(self.status(target)), Path(output)
+        attempts = _Attempts(self, runs, self._selecting(signals, start_s, stop_s, every, partial, inputs))
+        if not partial:  # most of a large batch may wait, so these are not asked about again
+            attempts.errors |= {run.id: lacks_rows(run) for run in runs if run.state == "queued"}
         if is_one_table(output, len(runs), format):
-            return _as_table(attempts, output, partial)
+            return _as_table(attempts, output, partial, units)
         paths = destinations(output, [Owner(run.name, run.id, run.batch) for run in runs], format)
-        return _as_files(attempts, paths, is_folder=paths != [output])
+        return _as_files(attempts, paths, is_folder=paths != [output], units=units)
 
 
 class _Attempts:
@@ -75,6 +66,8 @@ class _Attempts:
         self._unreadable = _unreadable(runs)
 
     def attempt(self, run: RunStatus, use: Callable[["Result"], T]) -> T | None:
+        if run.id in self.errors:
+            return None
         if run.id in self._unreadable:
             self.errors[run.id] = Unavailable(self._unreadable[run.id])
             return None
@@ -116,7 +109,7 @@ def _unreadable(runs: Sequence[RunStatus]) -> dict[str, str]:
     return {run.id: unreadable(run) for run in runs if run.is_out_of_reach}
 
 
-def _as_table(attempts: _Attempts, output: Path, partial: bool) -> list[Written]:
+def _as_table(attempts: _Attempts, output: Path, partial: bool, units: bool) -> list[Written]:
     from convoy.client.batches.batch_table import BatchTable
 
     runs, done = attempts.runs, {}
@@ -126,7 +119,7 @@ def _as_table(attempts: _Attempts, output: Path, partial: bool) -> list[Written]
             break
         table = BatchTable(results, partial)
         try:
-            done = {each.run: each for each in table.write(output)}
+            done = {each.run: each for each in table.write(output, units=units)}
             break
         except ConvoyError as error:  # its first rows are in the file, so that is begun again without it
             if table.unread is None or table.unread.run is None:
@@ -139,12 +132,12 @@ def _as_table(attempts: _Attempts, output: Path, partial: bool) -> list[Written]
     return written
 
 
-def _as_files(attempts: _Attempts, paths: Sequence[Path], is_folder: bool) -> list[Written]:
+def _as_files(attempts: _Attempts, paths: Sequence[Path], is_folder: bool, units: bool) -> list[Written]:
     runs, writing = attempts.runs, threading.Semaphore(RUNS_AT_ONCE)
 
     def write(path: Path, result: "Result") -> Written:
         with writing:
-            return result.write(path)
+            return result.write(path, units=units)
 
     # Many are asked for at once, so that those whose brokers are out wait for them side by side.
     done = in_parallel(

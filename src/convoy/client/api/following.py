@@ -4,10 +4,11 @@ import time
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from os import PathLike
-from typing import TYPE_CHECKING, Literal, Self, TypeVar
+from typing import Literal, Self, TypeVar
 
 from convoy.client.base.parallel import in_parallel
 from convoy.client.link import profile as profiles
+from convoy.client.link.own_host import OwnHost
 from convoy.client.link.session import Session
 from convoy.errors import Refused, Unavailable
 from convoy.text import listed, quoted
@@ -15,9 +16,6 @@ from convoy.wire.formats.records import Job
 from convoy.wire.jobs.fetch_job import fetch_job
 from convoy.wire.messages import requests
 from convoy.wire.messages.status import ENDED, HostStatus, RunStatus
-
-if TYPE_CHECKING:
-    pass
 
 Target = str | requests.Submitted | requests.BatchStatus | requests.Accepted | RunStatus
 """A batch or a run: its id or name, or what another call gave for it."""
@@ -38,9 +36,12 @@ class Following:
     """The calls that all others build on."""
 
     def __init__(self, profile: str | PathLike[str] | None = None, timeout_s: float = TIMEOUT_S) -> None:
-        self.session = Session(profiles.load(profile), timeout_s)
+        settings = profiles.load(profile)
+        self.session = Session(settings, timeout_s)
+        self.own_host = OwnHost(settings)
 
     def close(self) -> None:
+        self.own_host.close()
         self.session.close()
 
     def __enter__(self) -> Self:
@@ -97,15 +98,22 @@ class Following:
         return self.statuses(ids, brief=brief, summary=summary)
 
     def statuses(
-        self, ids: Sequence[str] = (), *, brief: bool = False, current: bool = False, summary: bool = False
+        self,
+        ids: Sequence[str] = (),
+        *,
+        brief: bool = False,
+        current: bool = False,
+        summary: bool = False,
+        wait_s: float = 0.0,
     ) -> requests.Statuses:
         """Like `status`, for ids only, and with the number of older runs that were left out.
 
         Without a majority the reply is `stale`, and may lack the newest batches. `current` raises instead.
         A `summary` only counts a large batch's waiting and ended runs, in `unlisted`.
+        For a few runs, the broker first waits up to `wait_s`, and at most a second, for all to end.
         """
         return self._completed(
-            self._page(requests.GetStatus(list(ids), brief, current, summary=summary)),
+            self._page(requests.GetStatus(list(ids), brief, current, summary=summary, wait_s=wait_s)),
             "status",
             brief,
             current,
@@ -155,7 +163,7 @@ class Following:
         return self.session.ask(
             request,
             requests.Statuses,
-            doubtful=lambda reply: reply.stale or any(run.is_out_of_reach for run in reply.runs),
+            is_suspect=lambda reply: reply.stale or any(run.is_out_of_reach for run in reply.runs),
         )
 
     def _id_of(self, target: str) -> str:
@@ -216,13 +224,14 @@ class Following:
         A stalled run is waited for. The cluster may be silent for `patience_s`, as when all brokers restart.
         If a run is deleted before its end was seen, this follows the others to theirs, and then raises.
         What `submit` gave stands for all the runs that it names, and a batch's id for those that it has now.
+        Your own models, which unended runs need, are hosted from here on.
         """
         runs: dict[str, RunStatus] = {}
         deletions: list[Refused] = []
 
-        def poll(ids: list[str]) -> list[RunStatus]:
+        def poll(ids: list[str], wait_s: float) -> list[RunStatus]:
             try:
-                return self.statuses(ids).runs
+                return self.statuses(ids, wait_s=wait_s).runs
             except Refused as refusal:
                 left = self._undeleted(ids)
                 if not (gone := set(ids).difference(run.id for run in left)) or len(gone) == len(runs):
@@ -233,19 +242,23 @@ class Following:
             return left
 
         answered_s, queued_runs = time.monotonic(), _POLLED_QUEUE
-        all_due_s = answered_s
+        all_due_s, wait_s = answered_s, 0.0
         while True:
             asked_s = time.monotonic()
             open_ids = _worth_asking(runs.values(), len(runs) if asked_s >= all_due_s else queued_runs)
             try:
-                fresh = poll(open_ids) if runs else self.status(*targets)
+                fresh = poll(open_ids, wait_s) if runs else self.status(*targets)
+                if not runs:
+                    self.own_host.host_again(_models_needed(fresh))
+                self.own_host.keep_up()
             except Unavailable:
                 if time.monotonic() - answered_s >= patience_s:
                     raise
                 continue
             answered_s = time.monotonic()
+            took_s = answered_s - asked_s - wait_s  # below 0 if the broker did not wait
             if asked_s >= all_due_s:
-                all_due_s = answered_s + min(_QUEUE_REST * (answered_s - asked_s), _MOST_QUEUE_REST_S)
+                all_due_s = answered_s + min(_QUEUE_REST * took_s, _MOST_QUEUE_REST_S)
             if not runs and (missing := _accepted(targets).difference(run.id for run in fresh)):
                 deletions.append(Refused(f"{min(missing)} was deleted before its end was seen"))
             queued_runs = _POLLED_QUEUE + 4 * sum(run.state in ENDED and run.id in runs for run in fresh)
@@ -255,7 +268,10 @@ class Following:
                 if deletions:  # it may have failed, so the others' ends do not answer for all
                     raise deletions[0]
                 return
-            time.sleep(min(max(POLL_S, 4 * (answered_s - asked_s)), 1.0 + len(fresh) / 1000))
+            rest_s = min(max(POLL_S, 4 * took_s), 1.0 + len(fresh) / 1000) + max(-took_s, 0.0)
+            # The last part of the rest is spent at the broker, which answers as soon as the runs have ended.
+            wait_s = POLL_S * (sum(run.state not in ENDED for run in runs.values()) <= requests.AWAITED_RUNS)
+            time.sleep(rest_s - wait_s)
 
     def wait(self, *targets: Target, patience_s: float = PATIENCE_S) -> list[RunStatus]:
         """The targets' runs, once all have ended. Look at each `state`: a failed run raises nothing."""
@@ -298,6 +314,10 @@ class Following:
         if run.saved_step is None and not run.is_out_of_reach:
             raise Refused(unreadable(run))
         return fetch_job(self.session, run.id, run.saved_step is not None and run.saved_step >= 0)
+
+
+def _models_needed(runs: Iterable[RunStatus]) -> set[str]:
+    return {unit.model for run in runs if run.state not in ENDED for unit in run.units.values()}
 
 
 def _accepted(targets: Iterable[Target]) -> set[str]:

@@ -180,17 +180,21 @@ class Judging(Reading):
 
         A tolerance is one amount for all signals, or one for each pattern, as in `{"pack.*": "5 mV"}`.
         """
+        from convoy.client.compare import summaries
         from convoy.client.compare.comparison import Comparison, compare, paired
         from convoy.client.compare.digests import have_same_rows
 
         wanted, streaming = patterns_of(signals), threading.Semaphore(RUNS_AT_ONCE)
         tolerances = Tolerances(abs_tol, rel_tol, time_tol)
 
+        replaced: dict[str | None, list[tuple[summaries.Build, summaries.Build]]] = {}  # by the later run
+
         def of_pair(pair: tuple[RunStatus | None, RunStatus | None]) -> Comparison:
             old, new = pair
             if old is None or new is None:
                 return compare(old, new, self.result)
             results = {run.id: self.result(run, partial=True) for run in (old, new)}
+            replaced[new.id] = summaries.replaced_builds(results[old.id].plan, results[new.id].plan)
             same_rows = have_same_rows(self.session, results[old.id], results[new.id])
             with streaming:
                 return compare(old, new, lambda run: results[run.id], wanted, same_rows, tolerances)
@@ -205,4 +209,9 @@ class Judging(Reading):
         comparisons = in_parallel(of_pair, pairs, at_once=_DIGESTS_AT_ONCE)
         if any(each.rows for each in comparisons):
             tolerances.require_all_used()
+        if any(replaced.values()):
+            offered = self.models()
+            summaries.add_interfaces(comparisons, replaced, offered.models + offered.older)
+        both_runs = [run for pair in pairs if all(pair) for run in pair if run]
+        summaries.add_outcomes(comparisons, both_runs, self.judge(both_runs, brief=True))
         return comparisons

@@ -19,8 +19,6 @@ if TYPE_CHECKING:
     from convoy.client.batches.batch_table import BatchTable
     from convoy.client.results.result import Result
 
-_CONFIRM_S = 10.0
-
 
 class Unfinished(Refused):
     """A whole result was asked of a run that has none."""
@@ -61,15 +59,12 @@ class Reading(Following):
             time.sleep(POLL_S)
             status = self.run(status.id)
         if status.state != "finished" and not partial:
-            raise Unfinished(
-                f"{_unfinished(status)}; ask for a partial result (--partial) to get the saved rows"
-            )
-        last_step = self._confirmed(status, status.saved_step)
+            raise lacks_rows(status)
         plan = self._job_of(status).plan
         return Result(
             plan,
             self.blocks_of(status.id),
-            last_step,
+            min(status.served_step or 0, status.saved_step),
             selection,
             status.id,
             status.batch,
@@ -78,6 +73,8 @@ class Reading(Following):
             status.error,
             status.warnings.copy,
             Inputs(plan, self._interface_of) if inputs else None,
+            on_one_host=status.on_one_host,
+            start_from=status.start_from,
         )
 
     @functools.cached_property
@@ -85,8 +82,13 @@ class Reading(Following):
         """By supplier and SHA-256, so that a batch's runs need not each ask for them."""
         return {}
 
+    def _offer_own(self, model: str) -> None:
+        """Brokers know the interface of a customer's own model only while it is hosted."""
+        self.own_host.host_again([model])
+
     def _interface_of(self, supplier: str, unit: UnitSpec) -> Interface:
         if (key := (supplier, unit.sha256)) not in self._interfaces:
+            self._offer_own(f"{supplier}/{unit.model}")
             offered = self.models()
             self._interfaces.update({(m.supplier, m.sha256): m for m in offered.models + offered.older})
         if key not in self._interfaces:
@@ -95,15 +97,6 @@ class Reading(Following):
                 f"{unit.sha256[:12]} of {unit.model}; ask for the result without inputs"
             )
         return self._interfaces[key]
-
-    def _confirmed(self, status: RunStatus, saved_step: int) -> int:
-        """The last of these saved rows that can be had. A snapshot's get a moment to be confirmed."""
-        deadline_s, served_step = time.monotonic() + _CONFIRM_S, status.served_step or 0
-        while served_step < saved_step and status.state == "running" and time.monotonic() < deadline_s:
-            time.sleep(POLL_S)
-            status = self.run(status.id)
-            served_step = max(served_step, status.served_step or 0)
-        return min(served_step, saved_step)
 
     def batch_table(
         self,
@@ -119,20 +112,28 @@ class Reading(Following):
         """All the target's runs as one table, with their names and parameters as columns."""
         from convoy.client.batches.batch_table import BatchTable
 
-        wanted = patterns_of(signals)
-
-        def result(run: RunStatus) -> "Result":
-            return self.result(
-                run,
-                signals=wanted,
-                start_s=start_s,
-                stop_s=stop_s,
-                every=every,
-                partial=partial,
-                inputs=inputs,
-            )
-
+        result = self._selecting(signals, start_s, stop_s, every, partial, inputs)
         return BatchTable(in_parallel(result, self.status(target), at_once=JOBS_AT_ONCE), partial)
+
+    def _selecting(
+        self,
+        signals: str | Iterable[str],
+        start_s: float | None,
+        stop_s: float | None,
+        every: int,
+        partial: bool,
+        inputs: bool,
+    ) -> Callable[[RunStatus], "Result"]:
+        """`result` with the same options for every run."""
+        return functools.partial(
+            self.result,
+            signals=patterns_of(signals),
+            start_s=start_s,
+            stop_s=stop_s,
+            every=every,
+            partial=partial,
+            inputs=inputs,
+        )
 
     def blocks_of(self, run_id: str) -> Callable[[int], Iterator[tuple[int, int, bytes]]]:
         """A function that, given a step, streams the run's saved rows from there: see `result.Blocks`."""
@@ -145,6 +146,10 @@ class Reading(Following):
 
 def patterns_of(signals: str | Iterable[str]) -> tuple[str, ...]:
     return tuple(map(str, (signals,) if isinstance(signals, str) else signals))
+
+
+def lacks_rows(run: RunStatus) -> Unfinished:
+    return Unfinished(f"{_unfinished(run)}; ask for a partial result (--partial) to get the saved rows")
 
 
 def _unfinished(run: RunStatus) -> str:

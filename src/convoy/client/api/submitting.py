@@ -59,7 +59,7 @@ class Submitting(Following):
 
     def check(self, scenarios: Source | Iterable[Source], *, scouts: bool = True) -> requests.Checked:
         """All that `submit` checks, with nothing stored or run. The reply has each scenario as resolved."""
-        loaded = load_scenarios(scenarios)
+        loaded = self.own_host.host(load_scenarios(scenarios))
         request = requests.Check(packed_batch.pack_scenarios(loaded), bool(scouts), jobs=True)
         checked = self.session.ask(request, requests.Checked)
         jobs = packed_batch.unpack_jobs(checked.packed_jobs, packed_batch.shared_tables(loaded))
@@ -78,7 +78,8 @@ class Submitting(Following):
         """Submit all the scenarios as one batch, or none. A `key` used before gets its batch back.
 
         With `cold`, no earlier run's rows serve as guesses. A `name` is a target from then on, which
-        stands for the company's newest batch so named.
+        stands for the company's newest batch so named. A model that is named by its path is hosted here
+        until this client is closed.
         """
         key = str(key or secrets.token_hex(16))
         advice = f"To try again with no risk of a second batch, use the key {key}"
@@ -96,7 +97,7 @@ class Submitting(Following):
     ) -> requests.Submitted:
         """`advice` is for a caller who gets no answer."""
         name = None if name is None else str(name)
-        packed = packed_batch.pack_scenarios(load_scenarios(scenarios))
+        packed = packed_batch.pack_scenarios(self.own_host.host(load_scenarios(scenarios)))
         try:
             request = requests.Submit(key, packed, operator.index(priority), bool(scouts), bool(cold), name)
             return self.session.ask(request, requests.Submitted)

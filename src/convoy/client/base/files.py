@@ -13,7 +13,7 @@ from convoy.errors import ConvoyError, Refused
 from convoy.file_io import replacing
 from convoy.wire.messages.status import State, Warnings
 
-Format = Literal["parquet", "csv", "mf4"]
+Format = Literal["parquet", "csv", "mf4", "mat"]
 FORMATS: tuple[Format, ...] = get_args(Format)
 FORMULA = r"^('*[=+\-@\t\r])"  # text that a spreadsheet would run, or that would read as such text escaped
 

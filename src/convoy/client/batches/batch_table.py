@@ -76,8 +76,8 @@ class BatchTable:
         frame.attrs["units"] = {name: unit for name, field in self._signals.items() if (unit := _unit(field))}
         return frame
 
-    def write(self, path: str | PathLike[str]) -> list[Written]:
-        """Write `.parquet` or `.csv`. The file appears whole or not at all."""
+    def write(self, path: str | PathLike[str], *, units: bool = False) -> list[Written]:
+        """Write `.parquet` or `.csv`, as a result does. The file appears whole or not at all."""
         from convoy.client.results import parquet
 
         path = Path(path)
@@ -85,7 +85,7 @@ class BatchTable:
             with atomic(path) as scratch:
                 parquet.write(scratch, self.schema, self.batches(), self._footer)
         elif format_of(path) == "csv":
-            export.write_csv(path, self._scalar_batches(), self._manifests)
+            export.write_csv(path, self._scalar_batches(), self._manifests, units)
         else:
             raise Refused(f"{path}: several runs fit in one .parquet or .csv file, or else in a folder")
         return [result.written(path) for result in self.results]
@@ -134,7 +134,7 @@ class BatchTable:
                     (name, _csv_variable(values), pa.repeat(values[index], count))
                     for name, values in self._leading.items()
                 ] + [
-                    (name, variable, own[name]) if name in own else (name, Variable(name), pa.nulls(count))
+                    (name, variable, own[name]) if name in own else (name, _absent(variable), pa.nulls(count))
                     for name, variable in every.items()
                 ]
 
@@ -194,6 +194,11 @@ def _column(values: list[Setting | None]) -> pa.Array:
 
 def _is_text(values: pa.Array) -> bool:
     return bool(pa.types.is_string(values.type))
+
+
+def _absent(variable: Variable) -> Variable:
+    """Its nulls are written as they are, whatever its type."""
+    return Variable(variable.name, unit=variable.unit)
 
 
 def _csv_variable(values: pa.Array) -> Variable:

@@ -56,7 +56,7 @@ def destinations(output: Path, owners: Sequence[Owner], format: Format | None) -
     if named:
         return [output]
     if output.is_file() or (output.suffix[1:2].isalpha() and not output.is_dir()):
-        raise Refused(f"{output}: give a folder, or a file that ends in .parquet, .csv or .mf4")
+        raise Refused(f"{output}: give a folder, or a file that ends in .parquet, .csv, .mf4 or .mat")
     by_name: dict[str, list[Owner]] = defaultdict(list)
     for owner in owners:
         by_name[owner.name].append(owner)
@@ -174,6 +174,10 @@ def _manifest_text(path: Path) -> bytes:
     match format_of(path):
         case "csv":
             return manifest_beside(path).read_bytes()
+        case "mat":
+            from convoy.client.results import mat
+
+            return mat.manifest_in(path)
         case "parquet":
             import pyarrow.parquet
 

@@ -19,7 +19,7 @@ from convoy.errors import Refused
 from convoy.scenario.model import measures, patterns
 from convoy.scenario.model.definition import at
 from convoy.scenario.model.interface import Variable
-from convoy.scenario.model.plan import Event, Plan, Table
+from convoy.scenario.model.plan import Event, Plan, Table, connection_key
 from convoy.scenario.model.platforms import agree
 from convoy.scenario.resolve.settings import basis, settings
 from convoy.text import listed
@@ -51,10 +51,11 @@ class Comparison(Struct):
     models: list[Change] = []
     changes: list[Change] = []
     differences: list[Difference] = []  # the earliest first
-    redefined: list[
-        str
-    ] = []  # signals with another type, shape, unit or items, whose values are not compared
+    # Signals with another type, shape, unit or items. Their values are not compared.
+    redefined: list[str] = []
     caveats: list[str] = []  # a sentence for each of the two that has not finished, or whose units warned
+    interfaces: list[Change] = []  # what differs in the published variables and defaults of the `models`
+    outcomes: list[Change] = []  # in the verdict, the checks and the figures
 
     @property
     def furthest(self) -> Difference | None:
@@ -114,8 +115,8 @@ def compare(
     first, last = (scenario.units for scenario in scenarios)
     moved = {n for n in first.keys() & last.keys() if not agree(first[n].platform, last[n].platform)}
     versioned = bool(old.plan.stated.versions and new.plan.stated.versions)  # 0.1.0 stored none
-    found.models = _changes(*(_builds(scenario, moved, versioned) for scenario in scenarios))
-    found.changes = _changes(*map(_settings, (old.plan, new.plan), scenarios))
+    found.models = changes(*(_builds(scenario, moved, versioned) for scenario in scenarios))
+    found.changes = changes(*map(_settings, (old.plan, new.plan), scenarios))
     if before.state != after.state:
         found.changes.append(Change("state", before.state, after.state))
     was, now = ({column.name: column.variable for column in result.columns} for result in (old, new))
@@ -130,7 +131,7 @@ def compare(
         found.changes.append(Change("signals", *own))
     common = [name for name in shared if mean_the_same(was[name], now[name])]
     found.redefined = sorted(set(shared).difference(common))
-    found.changes += [Change(f"signal {n}", _meaning(was[n]), _meaning(now[n])) for n in found.redefined]
+    found.changes += [Change(f"signal {n}", meaning(was[n]), meaning(now[n])) for n in found.redefined]
     ends_s = [len(each.steps) and each.steps[-1] * each.plan.step_s for each in (old, new)]
     ratio = Fraction(old.plan.step_s / new.plan.step_s).limit_denominator(_MOST_STEPS_APART)
     has_common_times = math.isclose(ratio * new.plan.step_s, old.plan.step_s, rel_tol=1e-12)
@@ -138,19 +139,19 @@ def compare(
         old, new, same_rows = old.thinned(ratio.denominator), new.thinned(ratio.numerator), False
         found.caveats.append(f"Their steps differ, so only rows {old.spacing_s:.12g} s apart are compared")
     tolerances = tolerances or Tolerances()
-    allowed, doubts = dict.fromkeys(shared), {}
+    allowed, refusals = dict.fromkeys(shared), {}
     for name in shared:
         try:
             allowed[name] = tolerances.of(name, was[name], old.spacing_s)
-        except Refused as doubt:  # which matters only if the signal's bits differ
-            doubts[name] = doubt
+        except Refused as refusal:  # which matters only if the signal's bits differ
+            refusals[name] = refusal
     if not (has_common_times and shared):
         return found
     found.rows = min(len(old.steps), len(new.steps))
     found.differences = [] if same_rows else differences(old, new, {name: allowed[name] for name in common})
     for each in found.differences:
-        if each.signal in doubts:
-            raise doubts[each.signal]
+        if each.signal in refusals:
+            raise refusals[each.signal]
     whole = (
         before.state == after.state == "finished" and math.isclose(*ends_s, rel_tol=1e-11) and common == names
     )
@@ -188,14 +189,14 @@ def mean_the_same(old: Variable, new: Variable) -> bool:
         return False
 
 
-def _meaning(variable: Variable) -> str:
+def meaning(variable: Variable) -> str:
     text = variable.type + (f"[{','.join(map(str, variable.shape))}]" if variable.shape else "")
     if variable.unit:
         text += f", {'a difference ' * variable.relative}in {variable.unit}"
     return ", ".join([text, *(f"{item} = {value}" for item, value in variable.items)])
 
 
-def _changes(before: Mapping[str, str], after: Mapping[str, str]) -> list[Change]:
+def changes(before: Mapping[str, str], after: Mapping[str, str]) -> list[Change]:
     return [
         Change(k, before.get(k), after.get(k)) for k in {**before, **after} if before.get(k) != after.get(k)
     ]
@@ -233,10 +234,12 @@ def _settings(plan: Plan, scenario: ScenarioManifest) -> dict[str, str]:
         },
         **{f"start of {name}": f"{u.start_s!r} s" for name, u in scenario.units.items() if u.start_s},
         **{f"tolerance of {name}": repr(u.tolerance) for name, u in scenario.units.items() if u.tolerance},
+        **{f"solver of {name}": u.solver for name, u in scenario.units.items() if u.solver != "own"},
+        **({"coupling": plan.coupled.within.label} if plan.coupled else {}),
         **{f"step of {name}": f"{u.step_s!r} s" for name, u in scenario.units.items() if u.step_s},
         **{f"event {number}": _event(event) for number, event in enumerate(scenario.events, 1)},
         "endings": "; ".join(scenario.endings) or "none",
-        **{f"connection to {c.target}": _wiring(c) for c in scenario.connections},
+        **{f"connection to {connection_key(c.target, c.term)}": _wiring(c) for c in scenario.connections},
         **tables,
     }
 

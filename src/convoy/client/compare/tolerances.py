@@ -106,18 +106,18 @@ class Tolerances:
     def of(self, name: str, variable: Variable, step_s: float) -> Tolerance | None:
         """None if the signal has none, so that its bits must be equal."""
         fitting: list[tuple[_Entry, float]] = []
-        doubt = None  # about an absolute one that would have replaced an earlier one
+        refusal = None  # about an absolute one that would have replaced an earlier one
         for each in self._entries:
             try:
                 amount = each.of(name, variable)
             except Refused as why:
-                doubt = why if fitting else None
+                refusal = why if fitting else None
                 continue
             if amount is not None:
                 fitting.append((each, amount))
-                doubt = None if each.kind == "absolute" else doubt
-        if doubt:
-            raise doubt
+                refusal = None if each.kind == "absolute" else refusal
+        if refusal:
+            raise refusal
         last = {entry.kind: (entry, amount) for entry, amount in fitting}
         for entry, amount in fitting:
             winner, allowed = last[entry.kind]

@@ -53,7 +53,7 @@ _LONGEST_REQUEST_S = 150.0  # even for a broker that is plainly alive
 _LOOK_S = 0.05
 _NAMED_PROBLEMS = 5
 _CLOSED = "this client is closed"
-_IN_DOUBT = "The request may have taken effect, or may yet."
+_UNANSWERED = "The request may have taken effect, or may yet."
 
 
 class _Broker:
@@ -134,9 +134,11 @@ class _Brokers:
             if broker.link:
                 broker.link.close()
 
-    async def ask(self, request: Request, timeout_s: float, doubtful: Callable[[Any], bool] | None) -> Reply:
+    async def ask(
+        self, request: Request, timeout_s: float, is_suspect: Callable[[Any], bool] | None
+    ) -> Reply:
         if not isinstance(request, Change) or request.ticket:
-            return await self._ask_any(request, timeout_s, doubtful)
+            return await self._ask_any(request, timeout_s, is_suspect)
         while True:
             try:
                 issued = await self._ask_any(GetTicket(isinstance(request, Vouch)), timeout_s)
@@ -151,21 +153,23 @@ class _Brokers:
             try:
                 reply = await self._ask_any(sent, timeout_s)
             except (Unavailable, Denied) as error:  # either way, a copy may be on its way
-                raise Unavailable(f"{error}\n{_IN_DOUBT}") from None
+                raise Unavailable(f"{error}\n{_UNANSWERED}") from None
             if not isinstance(reply, Void):
                 return reply
 
     async def _ask_any(
-        self, request: Request, timeout_s: float, doubtful: Callable[[Any], bool] | None = None
+        self, request: Request, timeout_s: float, is_suspect: Callable[[Any], bool] | None = None
     ) -> Reply:
         request = msgspec.structs.replace(request, id=next(self._ids))
         try:
-            return await self._ask(request, timeout_s, doubtful)
+            return await self._ask(request, timeout_s, is_suspect)
         finally:
             for broker in self._brokers:
                 broker.replies.pop(request.id, None)
 
-    async def _ask(self, request: Request, timeout_s: float, doubtful: Callable[[Any], bool] | None) -> Reply:
+    async def _ask(
+        self, request: Request, timeout_s: float, is_suspect: Callable[[Any], bool] | None
+    ) -> Reply:
         now = asyncio.get_running_loop().time
         began_s = now()
         resting_until_s: dict[_Broker, float] = {}
@@ -182,7 +186,7 @@ class _Brokers:
                     if reply.refused:
                         raise Refused(reply.text)
                     failures[broker], resting_until_s[broker] = reply.text, now() + _RETRY_S
-                elif first_opinion is None and len(self._brokers) > 1 and doubtful and doubtful(reply):
+                elif first_opinion is None and len(self._brokers) > 1 and is_suspect and is_suspect(reply):
                     first_opinion, settle_at_s = reply, now() + _SECOND_OPINION_S
                     resting_until_s[broker] = math.inf
                 else:
@@ -212,7 +216,8 @@ class _Brokers:
         for broker in self._brokers:
             is_new = broker not in resting_until_s
             if broker.link and broker.alive and (is_new or (may_repeat and resting_until_s[broker] <= now_s)):
-                broker.link.send(request)
+                has_choice = is_new and len(self._brokers) > 1
+                broker.link.send(msgspec.structs.replace(request, has_choice=has_choice))
                 broker.replies[request.id] = None
                 if is_new:
                     return
@@ -257,16 +262,16 @@ class _Thread:
         self._stop = weakref.finalize(self, self._loop.call_soon_threadsafe, self.brokers.closing.set)
         self._handing_over = threading.Lock()  # so that no request reaches a loop that has ended
 
-    def ask(self, request: Request, timeout_s: float, doubtful: Callable[[Any], bool] | None) -> Reply:
+    def ask(self, request: Request, timeout_s: float, is_suspect: Callable[[Any], bool] | None) -> Reply:
         with self._handing_over:
             if not self._stop.alive:
                 raise Refused(_CLOSED)
-            asking = self.brokers.ask(request, timeout_s, doubtful)
+            asking = self.brokers.ask(request, timeout_s, is_suspect)
             future = asyncio.run_coroutine_threadsafe(asking, self._loop)
         try:
             return result_of(future)
         except CancelledError:
-            raise Unavailable(_CLOSED + f"\n{_IN_DOUBT}" * isinstance(request, Change)) from None
+            raise Unavailable(_CLOSED + f"\n{_UNANSWERED}" * isinstance(request, Change)) from None
         finally:
             future.cancel()
 
@@ -286,8 +291,8 @@ class Session:
         # By process, as a fork copies no thread. A child keeps its parent's, whose sockets it must not touch.
         self._threads = {os.getpid(): _Thread(profile)}
 
-    def ask(self, request: Request, expected: type[R], doubtful: Callable[[R], bool] | None = None) -> R:
-        """The reply. If it is `doubtful`, as from a broker cut off from its peers, another is asked too."""
+    def ask(self, request: Request, expected: type[R], is_suspect: Callable[[R], bool] | None = None) -> R:
+        """The reply. If it `is_suspect`, as from a broker cut off from its peers, another is asked too."""
         if self._is_closed:
             raise Refused(_CLOSED)
         request = msgspec.structs.replace(request, needs=capabilities.needs(request))
@@ -295,7 +300,7 @@ class Session:
         thread = self._threads.get(pid := os.getpid()) or self._threads.setdefault(
             pid, _Thread(self._profile)
         )
-        reply = thread.ask(request, self.timeout_s, doubtful)
+        reply = thread.ask(request, self.timeout_s, is_suspect)
         if not isinstance(reply, expected):
             raise ConvoyError(f"a broker answered {type(request).__name__} with {type(reply).__name__}")
         return reply

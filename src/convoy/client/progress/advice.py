@@ -1,6 +1,9 @@
 """What holds a scouted loop back, in words."""
 
+from collections import defaultdict
+
 from convoy.client.base.wording import duration
+from convoy.scenario.model.plan import Plan
 from convoy.text import listed
 from convoy.wire.messages.status import LoopLimit, StopCause, WaitCause
 
@@ -15,7 +18,8 @@ _CAUSES: dict[StopCause | WaitCause, str] = {
     "delay": "the {wait} round trip to {supplier}",
 }
 _REMEDIES: dict[StopCause | WaitCause, str] = {
-    "noise": "Ask {supplier} for an export with a fixed-step solver. `convoy qualify` shows them the noise.",
+    "noise": "{ask} {supplier} for an export with a fixed-step solver. `convoy qualify` shows them "
+    "the noise.",
     "integer": "Connect a continuous value instead, if there is one.",
     "cpu": "Ask {supplier} for a cheaper model or faster cores.",
     "link": "Ask {supplier} for more bandwidth, or run fewer at once.",
@@ -32,5 +36,20 @@ def reason_of(limit: LoopLimit) -> str:
     return f"{text}: the proof {verb} {stop.signal} in {stop.share:.0%} of the rounds"
 
 
-def remedy_of(limit: LoopLimit) -> str | None:
-    return _REMEDIES.get(limit.cause, "").format(supplier=limit.supplier) or None
+def remedy_of(limit: LoopLimit, may_couple: bool) -> str | None:
+    ask = "Add `[coupling]`, or ask" if may_couple else "Ask"
+    return _REMEDIES.get(limit.cause, "").format(supplier=limit.supplier, ask=ask) or None
+
+
+def may_add_coupling(plan: Plan) -> bool:
+    """It needs scouts of each unit that lies in a loop across suppliers, or feeds one."""
+    suppliers = defaultdict(set)
+    for group in plan.groups:
+        suppliers[group.stage].add(group.supplier)
+    needed = {stage for stage, names in suppliers.items() if len(names) > 1}
+    for group in reversed(plan.groups):  # no group reads from a later stage
+        if group.stage in needed:
+            if not group.scouts or group.scouts_problems:
+                return False
+            needed |= {plan.groups[s.producer].stage for s in group.sources if s.producer < len(plan.groups)}
+    return not plan.coupled

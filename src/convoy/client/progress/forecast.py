@@ -11,6 +11,7 @@ from convoy.client.base.wording import count, duration
 from convoy.client.progress import advice
 from convoy.client.progress.overview import is_young, queue_remaining_s, times_left_s
 from convoy.client.progress.pace import Conditions, Graph, Lockstep
+from convoy.scenario.model import own_models
 from convoy.scenario.model.plan import Connection
 from convoy.text import listed
 from convoy.wire.formats.records import Job
@@ -21,6 +22,7 @@ Basis = Literal["measured", "earlier runs", "model", "guess"]
 
 # The steps a round trip that scouts gain in a loop that has never run: the least, the likely and the most.
 _THERMAL_GAINS, _OTHER_GAINS = (60.0, 300.0, 600.0), (3.0, 70.0, 250.0)
+_ADAPTIVE_GAINS = 1.0, 4.0, 250.0  # where an exporter has put its own solver around a model's equations
 _GUESSED_SCOUT_STEPS = 6.0  # of the costliest group, that a step waits for
 _START_CPU_S = 0.05  # of a host, to start and end both copies of a group; see journal/starts-and-shares.md
 _WARM_TRIPS = 50  # before a loop has its pace
@@ -62,11 +64,11 @@ class RunForecast(Struct):
     units: list[str]  # of the limiting loop, or the limiting group
     cycle: list[Hop]
     savings: list[Saving] = []
+    may_gain_by_coupling: bool = False  # an exact loop across suppliers limits it
     hoped_s: float | None = None  # beside a guess: the whole run, if its loops suit scouts well...
     feared_s: float | None = None  # ...and if they suit them badly
     limit: LoopLimit | None = None  # what the limiting loop's master has seen, if it has scouts
     remedy: str | None = None
-    may_gain_by_tuning: bool = False  # a loop limits it, so `convoy tune` is worth a try
 
 
 class Forecast(Struct):
@@ -212,7 +214,10 @@ class _Run:
         basis: Basis = "guess"
         cpu_s = plain.cpu_step_s * _GUESSED_SCOUT_STEPS
         gains = _THERMAL_GAINS if self.graph.is_thermal(groups) else _OTHER_GAINS
-        warming_s = trip_s * _WARM_TRIPS / self.job.plan.steps
+        plan = self.job.plan
+        if not plan.coupled and not set(plan.stated.integrable).isdisjoint(self.graph.units(groups)):
+            gains = _ADAPTIVE_GAINS
+        warming_s = trip_s * _WARM_TRIPS / plan.steps
         feared_s, step_s, hoped_s = (trip_s / gain + cpu_s + warming_s for gain in gains)
         guesses_s = [feared_s + cpu_s, hoped_s - (cpu_s + warming_s) / 2]
         if earlier_s := conditions.scouted_step_s.get(self.graph.key(groups)):
@@ -236,13 +241,15 @@ class _Run:
         if not self.job.scouts:
             return "they were switched off for this run"
         if suppliers := self._without_scouts(groups):
-            return f"they are not switched on at {listed(suppliers)}"
+            has_own = any(map(own_models.is_own, suppliers))
+            return own_models.NO_SCOUTS if has_own else f"they are not switched on at {listed(suppliers)}"
         return live.scouts_off if live else None
 
     def forecast(self) -> RunForecast:
         plan, graph, limit = self.job.plan, self.graph, self.limit
         connections = {edge: connection for connection, edge in reversed(graph.crossings.items())}
         cause, suppliers, reason = self._cause()
+        may_couple = advice.may_add_coupling(plan)
         return RunForecast(
             name=plan.name,
             run=self.status.id if self.status else None,
@@ -267,8 +274,8 @@ class _Run:
             hoped_s=self._bound_s(min),
             feared_s=self._bound_s(max),
             limit=self.seen,
-            remedy=advice.remedy_of(self.seen) if self.seen else None,
-            may_gain_by_tuning=bool(limit.lockstep.cycle),
+            remedy=advice.remedy_of(self.seen, may_couple) if self.seen else None,
+            may_gain_by_coupling=may_couple and len({plan.groups[g].supplier for g in limit.groups}) > 1,
         )
 
     def _bound_s(self, choose: Callable[[Sequence[float]], float]) -> float | None:
@@ -296,7 +303,8 @@ class _Run:
         if limit.scouts_off is None:
             return "delay", [supplier], f"{delay}, at {limit.steps_per_trip:,.1f} steps a trip with scouts"
         pace = f"{duration(limit.step_s)} a step"
-        if lacking := self._without_scouts(limit.groups):
+        lacking = self._without_scouts(limit.groups)
+        if lacking and limit.scouts_off != own_models.NO_SCOUTS:
             return "no scouts", lacking, f"missing scouts at {listed(lacking)}: {delay} makes it {pace}"
         return "delay", [supplier], f"{delay}, at {pace} without scouts: {limit.scouts_off}"
 

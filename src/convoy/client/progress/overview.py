@@ -27,6 +27,7 @@ class Overview(Struct):
     waiting_for: dict[str, int]  # supplier or broker: the runs that are stalled on it
     recoveries: int
     remaining_s: float | None  # None while that cannot be told
+    reached: float  # like `done`, without the steps of failed and cancelled runs that never ran
 
 
 class _Forerunners(NamedTuple):
@@ -133,8 +134,10 @@ def overview(
     counts, others = Counter(run.state for run in runs), Counter(unlisted.counts if unlisted else {})
     counts += others
     done = 1 - _steps_left(runs) / max(sum(run.steps for run in runs), 1)
+    reached = sum(max(run.reached_step or 0, 0) for run in runs) / max(sum(run.steps for run in runs), 1)
     if others:
         done = (done * len(runs) + others.total() - others["queued"]) / counts.total()
+        reached = (reached * len(runs) + others["finished"]) / counts.total()
     open_runs = [run for run in runs if run.state not in ENDED]
     queue_s = queue_remaining_s(runs, time.time() if now_s is None else now_s)
     timed = list(zip(runs, times_left_s(runs), strict=True))
@@ -145,6 +148,7 @@ def overview(
     return Overview(
         states={state: counts[state] for state in get_args(State) if counts[state]},
         done=done,
+        reached=reached,
         waiting_for=dict(Counter(name for run in open_runs for name in run.waiting_for).most_common()),
         recoveries=sum(len(run.recoveries) for run in runs),
         remaining_s=max(left_s)

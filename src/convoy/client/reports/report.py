@@ -42,7 +42,8 @@ class Report(Struct):
 def assemble(runs: Sequence[RunStatus], judgement_of: Callable[[str], Judgement | None]) -> Report:
     judgements = [judgement_of(run.id) or Judgement() for run in runs]
     alike = aligned([(each.settings, each.basis) for each in judgements])
-    judgements = [replace(each, settings=own) for each, own in zip(judgements, alike, strict=True)]
+    pairs = zip(judgements, alike, strict=True)
+    judgements = [each if own is each.settings else replace(each, settings=own) for each, own in pairs]
     known = [each.settings for each in judgements if each.settings]
     shown = varied(known) if len(runs) > 1 else [name for each in known for name in each]
     return Report([run_report(*pair, shown) for pair in zip(runs, judgements, strict=True)])

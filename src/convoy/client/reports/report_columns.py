@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
-from convoy.client.reports.verdict import RunReport
+from convoy.client.reports.verdict import RunReport, as_written
 from convoy.scenario.resolve.settings import Setting
 
 _Cells = Iterable[tuple[str, str | None, Setting | None]]
@@ -39,6 +39,16 @@ def checks(runs: Sequence[RunReport]) -> list[Column]:
             yield f"{check.name}.passed", None, check.passed
             yield f"{check.name}.worst", check.unit, check.worst
             yield f"{check.name}.first_step", None, check.first_step
+
+    return _columns(runs, cells)
+
+
+def worst(runs: Sequence[RunReport]) -> list[Column]:
+    """For people, so in the units of the limits."""
+
+    def cells(run: RunReport) -> _Cells:
+        for check in map(as_written, (each for each in run.checks if not each.take)):
+            yield f"{check.name}.worst", check.unit, check.worst
 
     return _columns(runs, cells)
 

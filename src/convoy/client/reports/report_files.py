@@ -51,6 +51,8 @@ def _columns(runs: Sequence[RunReport]) -> list[Column]:
         Column(key, None, [getattr(run, "label" if key == "verdict" else key) for run in runs])
         for key in ("name", "id", "state", "passed", "verdict", "reason", "stopped_by")
     ]
+    if any(run.coupling for run in runs):
+        own.append(Column("coupling", None, [run.inexactness or "exact" for run in runs]))
     parameters = report_columns.parameters(runs, with_units=False)  # programs know them by a sweep's names
     others = report_columns.figures(runs), report_columns.checks(runs), report_columns.warnings(runs)
     named: dict[str, Column] = {}
@@ -117,6 +119,7 @@ def _write_junit(runs: Sequence[RunReport], path: Path) -> None:
             add(case, tag, type=run.verdict, message=run.reason).text = printable(run.reason or "")
         lines = [
             f"run = {run.id}",
+            *filter(None, [run.inexactness]),
             *(f"{name} = {value}" for name, value in run.parameters.items()),
             *(f"{each.name} = {number(each.value) or 'none'} {each.unit or ''}" for each in run.figures),
             *(f"{each.name}.worst = {number(each.worst) or 'none'} {each.unit or ''}" for each in run.checks),

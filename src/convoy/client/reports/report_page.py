@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from html import escape
 
 from convoy.client.reports import report_columns
-from convoy.client.reports.verdict import RunReport, breach, headline, number
+from convoy.client.reports.verdict import RunReport, as_written, breach, headline, number
 from convoy.text import printable
 from convoy.wire.messages.verdicts import CheckResult, Plot
 
@@ -50,7 +50,7 @@ def page(runs: Sequence[RunReport]) -> str:
     parts.append("</table>")
     for run in plotted:
         parts += _failure(run)
-    if rest := sum(run.verdict == "broke a limit" for run in runs) - len(plotted):
+    if rest := sum(any(c.passed is False and not c.take for c in run.checks) for run in runs) - len(plotted):
         parts.append(
             _tag("p", f"{rest:,} more broke a limit; `convoy report RUN -o FILE.html` plots any one.")
         )
@@ -68,7 +68,7 @@ def _tag(name: str, text: str = "", **attributes: object) -> str:
 
 def _failure(run: RunReport) -> Iterable[str]:
     yield _tag("h2", run.name, id=run.id)
-    for check in run.checks:
+    for check in map(as_written, run.checks):
         if check.plot:
             caption = _tag("figcaption", breach(check, run.step_s))
             yield f"<figure>{_plot(check, check.plot, run.step_s)}{caption}</figure>"

@@ -1,12 +1,15 @@
 """The verdict on a run: whether it finished within its limits, with its parameters and figures."""
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from convoy.client.base.wording import count, unfinished, warned
+from convoy.scenario.model.within import Within
 from convoy.scenario.resolve.settings import Setting
 from convoy.text import listed
 from convoy.wire.messages.status import RunStatus, State, Warnings
@@ -31,6 +34,7 @@ class RunReport(Struct):
     stopped_by: str | None  # why it finished early
     warnings: dict[str, Warnings] = {}  # by unit
     parameter_units: dict[str, str] = {}  # of those that have one, and do not name it
+    coupling: Within | None = None  # if it is not exact
 
     @property
     def is_unchecked(self) -> bool:
@@ -44,11 +48,20 @@ class RunReport(Struct):
 
     @property
     def remarks(self) -> list[str]:
-        return list(filter(None, (self.reason, self.stopped_by, warned(self.warnings))))
+        return list(filter(None, (self.reason, self.stopped_by, warned(self.warnings), self.inexactness)))
+
+    @property
+    def inexactness(self) -> str | None:
+        return self.coupling.label if self.coupling else None
 
 
 def run_report(run: RunStatus, judgement: Judgement, shown: Sequence[str]) -> RunReport:
     whole = run.state == "finished" and run.served_step == run.saved_step
+    if limits := [each.limit for each in judgement.figures if each.limit]:
+        # More rows may yet bring a figure back within its limits.
+        limits = [each if whole else replace(each, passed=None, first_step=None) for each in limits]
+        figures = [replace(each, limit=None) for each in judgement.figures]
+        judgement = replace(judgement, checks=[*judgement.checks, *limits], figures=figures)
     for check in judgement.checks:
         if check.passed and (check.worst is None or not whole):
             check.passed = None
@@ -73,6 +86,7 @@ def run_report(run: RunStatus, judgement: Judgement, shown: Sequence[str]) -> Ru
     return RunReport(
         run.name, run.id, run.state, verdict == "passed", verdict, reason, parameters,
         judgement.checks, judgement.figures, judgement.step_s, run.stopped_by, run.warnings, units,
+        run.coupling,
     )  # fmt: skip
 
 
@@ -84,20 +98,47 @@ def counts(runs: Sequence[RunReport]) -> dict[Verdict, int]:
 def headline(runs: Sequence[RunReport]) -> str:
     labels = Counter(run.label for run in runs).most_common()
     text = f"{count(len(runs), 'run')}: " + ", ".join(f"{number:,} {label}" for label, number in labels)
-    doubtful = sum(bool(run.warnings) for run in runs)
-    return f"{text}; {doubtful:,} with warnings" if doubtful else text
+    with_warnings = sum(bool(run.warnings) for run in runs)
+    remarks = {"with warnings": with_warnings, "not exact": sum(bool(run.coupling) for run in runs)}
+    return "; ".join([text, *(f"{number:,} {what}" for what, number in remarks.items() if number)])
+
+
+def as_written(check: CheckResult) -> CheckResult:
+    """For people: in the unit in which its limits were written."""
+    if not (to := check.display):
+        return check
+
+    def converted(value: float) -> float:
+        return float(f"{to.factor * value + to.offset:.15g}") + 0.0
+
+    changes: dict[str, object] = {"unit": to.unit, "display": None}
+    changes |= {k: converted(v) for k in ("worst", "min", "max") if (v := getattr(check, k)) is not None}
+    if plot := check.plot:
+        changes["plot"] = replace(plot, low=[*map(converted, plot.low)], high=[*map(converted, plot.high)])
+    return replace(check, **changes)
+
+
+def subject(check: CheckResult) -> str:
+    return f"the {check.take} of {check.signal}" if check.take else check.signal
 
 
 def breach(check: CheckResult, step_s: float) -> str:
     """How a check failed."""
+    check = as_written(check)
     assert check.first_step is not None and check.worst is not None
+    if math.isnan(check.worst):
+        where = "" if check.take else f" at {(check.worst_step or 0) * step_s:.12g} s"
+        return f"{check.name}: {subject(check)} has no value{where}, as it takes 0 / 0 or the like"
     above = check.max is not None and check.worst > check.max
-    limit, unit = check.max if above else check.min, f" {check.unit}" if check.unit else ""
+    limit = check.max if above else check.min
+    unit = f" {check.unit}" if check.unit and check.unit != "1" else ""
     worst = number(check.worst) if number(check.worst) != number(limit) else repr(check.worst)
-    return (
-        f"{check.name}: {check.signal} is outside from {check.first_step * step_s:.12g} s, and reaches "
-        f"{worst}{unit} against a {'max' if above else 'min'} of {number(limit)}"
-    )
+    found = f"is outside from {check.first_step * step_s:.12g} s, and reaches {worst}{unit}"
+    if check.take:
+        found = (
+            "never comes," if check.take == "crossing" and check.worst == math.inf else f"is {worst}{unit}"
+        )
+    return f"{check.name}: {subject(check)} {found} against a {'max' if above else 'min'} of {number(limit)}"
 
 
 def number(value: Setting | None) -> str:

@@ -1,4 +1,4 @@
-"""Results as Parquet, CSV and MDF4, written a batch at a time."""
+"""Results as Parquet, CSV, MDF4 and MAT, written a batch at a time."""
 
 import csv
 import io
@@ -40,21 +40,28 @@ class Exported(Protocol):
     def manifest(self) -> Manifest: ...
 
 
-def write(result: Exported, path: Path) -> None:
+def write(result: Exported, path: Path, units: bool = False) -> None:
     format = format_of(path)
     if format is None:
-        raise Refused(f"{path}: a result file ends in .parquet, .csv or .mf4")
+        raise Refused(f"{path}: a result file ends in .parquet, .csv, .mf4 or .mat")
     if format == "csv":
-        write_csv(path, scalar_batches(result), lambda: result.manifest().to_json())
+        write_csv(path, scalar_batches(result), lambda: result.manifest().to_json(), units)
         return
     with atomic(path) as scratch:
-        (_write_parquet if format == "parquet" else _write_mdf)(result, scratch)
+        {"parquet": _write_parquet, "mf4": _write_mdf, "mat": _write_mat}[format](result, scratch)
 
 
 def _write_parquet(result: Exported, path: Path) -> None:
     from convoy.client.results import parquet
 
     parquet.write(path, result.schema, result.batches(), lambda: {MANIFEST_KEY: result.manifest().to_json()})
+
+
+def _write_mat(result: Exported, path: Path) -> None:
+    from convoy.client.results import mat
+
+    content = result.columns, len(result.steps), result.schema, result.batches()
+    mat.write(path, *content, lambda: result.manifest().to_json())
 
 
 def scalar_batches(result: Exported, batch_rows: int | None = None) -> Iterator[Scalars]:
@@ -76,7 +83,7 @@ def _scalars(result: Exported, batch: pa.RecordBatch) -> Scalars:
     ]
 
 
-def write_csv(path: Path, batches: Iterable[Scalars], manifest: Callable[[], bytes]) -> None:
+def write_csv(path: Path, batches: Iterable[Scalars], manifest: Callable[[], bytes], units: bool) -> None:
     """Neither the file nor the manifest beside it appears before both are written."""
     import pyarrow.csv
 
@@ -86,7 +93,8 @@ def write_csv(path: Path, batches: Iterable[Scalars], manifest: Callable[[], byt
             names: list[str] = []
             for scalars in batches:
                 if not names:
-                    names = [re.sub(FORMULA, r"'\1", name) for name, _, _ in scalars]
+                    headings = (f"{name} [{v.unit}]" if units and v.unit else name for name, v, _ in scalars)
+                    names = [re.sub(FORMULA, r"'\1", each) for each in headings]
                     header = io.StringIO()
                     csv.writer(header).writerow(names)
                     file.write(header.getvalue().removesuffix("\r\n").encode() + b"\n")
@@ -139,7 +147,9 @@ def _write_mdf(result: Exported, path: Path) -> None:
         manifest = result.manifest()
         caveat = f"The run {unfinished(manifest.state, manifest.error)}" if manifest.partial else ""
         # Viewers show a file's comment, and few its attachments.
-        mdf.header.description = "\n".join(map(printable, filter(None, (caveat, warned(manifest.warnings)))))
+        coupling = manifest.scenario.coupling
+        remarks = caveat, warned(manifest.warnings), coupling.label if coupling else None
+        mdf.header.description = "\n".join(map(printable, filter(None, remarks)))
         mdf.attach(
             manifest.to_json(),
             "manifest.json",

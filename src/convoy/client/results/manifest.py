@@ -11,6 +11,8 @@ from msgspec import Struct
 from convoy.client.results.columns import flat, is_text, numbers
 from convoy.client.results.selection import Selection
 from convoy.scenario.model.plan import Column, Event, Plan
+from convoy.scenario.model.within import Within
+from convoy.wire.formats.records import Branch
 from convoy.wire.messages.status import State, Warnings
 
 MANIFEST_KEY = "convoy.manifest"
@@ -42,6 +44,7 @@ class ConnectionManifest(Struct, omit_defaults=True):
     resolution: float | None = None
     map: tuple[tuple[int, int], ...] = ()
     average: bool = False
+    term: int = 0  # its place in a sum, from 1
 
 
 class ScenarioManifest(Struct, omit_defaults=True):
@@ -55,6 +58,7 @@ class ScenarioManifest(Struct, omit_defaults=True):
     tables: dict[str, str]  # the SHA-256 of each
     endings: tuple[str, ...] = ()  # what can finish it early
     events: tuple[Event, ...] = ()
+    coupling: Within | None = None  # if some inputs had bands
 
 
 class Manifest(Struct, kw_only=True):
@@ -73,6 +77,8 @@ class Manifest(Struct, kw_only=True):
     error: str | None = None
     warnings: dict[str, Warnings] = {}  # by unit, over the whole run and not only the selection
     date: str | None = None  # at which its contained models' clocks began; see `convoy reference --date`
+    on_one_host: list[str] = []  # as in the run's status
+    start_from: Branch | None = None  # likewise
 
     def to_json(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self))
@@ -98,7 +104,15 @@ def describe(plan: Plan) -> ScenarioManifest:
         )
     connections = [
         ConnectionManifest(
-            c.source, c.target, c.delay_steps, c.sample_steps, c.conversion, c.resolution, c.map, c.average
+            c.source,
+            c.target,
+            c.delay_steps,
+            c.sample_steps,
+            c.conversion,
+            c.resolution,
+            c.map,
+            c.average,
+            c.term,
         )
         for c in plan.connections
     ]
@@ -112,6 +126,7 @@ def describe(plan: Plan) -> ScenarioManifest:
         tables,
         tuple(each.reason for each in plan.endings),
         plan.stated.events,
+        plan.coupled.within if plan.coupled else None,
     )
 
 

@@ -22,15 +22,15 @@ from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.resolve import dates
 from convoy.scenario.semantics.table_sampling import all_rows
+from convoy.wire.formats.records import Branch
 from convoy.wire.messages.status import State, Warnings
 
 if TYPE_CHECKING:
     import pandas
 
 BATCH_BYTES = 16 << 20
-LEAST_BATCH_ROWS = (
-    256  # each batch costs time for each column, so with fewer, time would grow as the width squared
-)
+# Each batch costs time for each column. With fewer rows, the time would grow as the width squared.
+LEAST_BATCH_ROWS = 256
 
 Blocks = Callable[[int], Iterable[tuple[int, int, bytes]]]
 """Given a step, consecutive (first step, count, saved rows) that begin at or before it."""
@@ -55,6 +55,8 @@ class Result:
         error: str | None = None,
         warnings: Callable[[], dict[str, Warnings]] = dict,
         inputs: Inputs | None = None,
+        on_one_host: Iterable[str] = (),
+        start_from: Branch | None = None,
     ) -> None:
         """`warnings` is asked once the rows have been read, as a reference result is computed only then."""
         self.state, self.error = state, error  # of its run
@@ -63,6 +65,8 @@ class Result:
         self.run = run
         self.batch = batch
         self.stopped_by = stopped_by  # why the run finished early, if it did
+        self.on_one_host = list(on_one_host)
+        self.start_from = start_from
         self.selection = selection
         self.columns = selection.columns(plan, inputs.columns if inputs else ())
         names = {column.name for column in self.columns if column.variable.cells}
@@ -130,6 +134,8 @@ class Result:
             stopped_by=self.stopped_by,
             state=self.state,
             error=self.error,
+            on_one_host=self.on_one_host,
+            start_from=self.start_from,
             warnings=self._warnings(),
             date=dates.as_text(self.plan.date) if self.plan.date else None,
         )
@@ -148,9 +154,12 @@ class Result:
         }
         return frame
 
-    def write(self, path: str | PathLike[str]) -> Written:
-        """Write `.parquet`, `.csv` or `.mf4`. The file appears whole or not at all."""
-        export.write(self, Path(path))
+    def write(self, path: str | PathLike[str], *, units: bool = False) -> Written:
+        """Write `.parquet`, `.csv`, `.mf4` or `.mat`. The file appears whole or not at all.
+
+        With `units`, a CSV file's headings end in their units. The other formats always have those.
+        """
+        export.write(self, Path(path), units)
         return self.written(path)
 
     def written(self, path: str | PathLike[str]) -> Written:
@@ -184,6 +193,8 @@ class Result:
                 rows = np.hstack([rows, all_rows(self.plan, first_step, count)])
             step = max(step, first_step + count)
             yield first_step, rows
+            if step > self.steps[-1]:  # a reference would compute on, or report its end as a failure
+                return
 
     def _pieces(self) -> Iterator[Cells]:
         wanted = self.steps
@@ -197,6 +208,5 @@ class Result:
             if not wanted:
                 return
         raise Unavailable(
-            f"{self.plan.name}: the row of step {wanted.start} did not arrive, and may have fallen into "
-            "doubt; ask for the result again"
+            f"{self.plan.name}: the row of step {wanted.start} did not arrive; ask for the result again"
         )

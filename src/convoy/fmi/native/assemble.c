@@ -1,5 +1,6 @@
 /* Puts a loop together. A group's layout comes from the network, so every offset is checked here. */
 #include "call.h"
+#include "shared_numbers.h"
 
 #include <math.h>
 #include <stdio.h>
@@ -22,8 +23,8 @@ bool create(Call *call) {
         return invalid(call, "a row's width is out of range");
     *loop = (Loop){.first_index = first_index,
                    .input_cells = input, .output_cells = output, .reading_cells = reading,
-                   .staged_cells = staged, .reading = calloc(reading + 1, sizeof(Cell)),
-                   .staged = calloc(staged + 1, sizeof(Cell)), .progress = &loop->unshared_progress};
+                   .staged_cells = staged, .reading = loop_calloc(reading + 1, sizeof(Cell)),
+                   .staged = loop_calloc(staged + 1, sizeof(Cell)), .progress = &loop->unshared_progress};
     return (loop->reading && loop->staged) || system_failed(call);
 }
 
@@ -33,7 +34,8 @@ bool share_progress(Call *call) {
     int64_t address;
     if (!take(call, "n", &address)) return false;
     if (fstat(call->fds[0], &file) || file.st_size < (off_t)sizeof(Progress)) return invalid(call, "not a progress file");
-    Progress *shared = mmap((void *)address, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED, call->fds[0], 0);
+    size_t size = address ? MAILBOX_OFFSET + MAILBOX_BYTES : sizeof(Progress); /* only a runner names an address */
+    Progress *shared = mmap((void *)address, size, PROT_READ | PROT_WRITE, MAP_SHARED, call->fds[0], 0);
     if (shared == MAP_FAILED) return system_failed(call);
     shared->unit_index = -1, shared->step = call->loop->step;
     call->loop->progress = shared;
@@ -46,10 +48,10 @@ void loop_free(Loop *loop) {
         Unit *unit = loop->units[i];
         batch_free(unit->inputs);
         batch_free(unit->outputs);
-        for (Range *next; unit->ranges; unit->ranges = next) next = unit->ranges->next, free(unit->ranges);
+        for (Range *next; unit->ranges; unit->ranges = next) next = unit->ranges->next, own_free(unit->ranges);
         place_free(unit->place);
         own_memory_free(&unit->memory);
-        free(unit->clocks);
+        own_free(unit->clocks);
         solver_free(unit->solver);
         unit->place = NULL, unit->clocks = NULL, unit->solver = NULL;
         if (unit->library) continue;
@@ -57,24 +59,25 @@ void loop_free(Loop *loop) {
         free(unit->name);
         free(unit->token);
         free(unit->resources);
-        free(unit);
+        own_free(unit);
     }
     if (loop->progress && loop->progress != &loop->unshared_progress) munmap((void *)loop->progress, sizeof(Progress));
-    free(loop->units);
+    own_free(loop->units);
     for (Feed *feed = loop->feeds; feed < loop->feeds + loop->feed_count; feed++) {
-        for (Override *next; feed->overrides; feed->overrides = next) next = feed->overrides->next, free(feed->overrides);
-        free(feed->map);
-        free(feed->start);
+        for (Override *next; feed->overrides; feed->overrides = next) next = feed->overrides->next, own_free(feed->overrides);
+        own_free(feed->map);
+        own_free(feed->start);
     }
-    free(loop->feeds);
-    free(loop->reading);
-    free(loop->staged);
-    free(loop->applied);
-    free(loop->history);
+    own_free(loop->feeds);
+    own_free(loop->reading);
+    own_free(loop->unrounded);
+    own_free(loop->staged);
+    own_free(loop->applied);
+    own_free(loop->history);
 }
 
 static bool remember_inputs(Loop *loop) {
-    return loop->applied || (loop->applied = calloc(loop->staged_cells + 1, sizeof(Cell)));
+    return loop->applied || (loop->applied = loop_calloc(loop->staged_cells + 1, sizeof(Cell)));
 }
 
 bool add_unit(Call *call) {
@@ -84,8 +87,8 @@ bool add_unit(Call *call) {
     double step, internal_step, start, stop, tolerance;
     int64_t last_step;
     int64_t ended_cell, exchange_size;
-    int has_own_stack, has_own_heap;
-    if (!take(call, "ii", &has_own_stack, &has_own_heap)) return false;
+    int has_own_stack, has_own_heap, ignores_place;
+    if (!take(call, "iii", &has_own_stack, &has_own_heap, &ignores_place)) return false;
     if (!take(call, "sssisszyiddidddnn", &folder, &library, &prefix,
                           &version, &name, &token, &resources, &exchange, &exchange_size,
                           &uses_events, &step, &internal_step, &varies_steps,
@@ -97,29 +100,31 @@ bool add_unit(Call *call) {
     if (ended_cell >= (int64_t)loop->reading_cells) return invalid(call, "a variable lies outside its row");
     uses_events = exchange_size || (uses_events && version == 3);
     if (uses_events && !remember_inputs(loop)) return system_failed(call);
-    Unit **units = realloc(loop->units, (loop->unit_count + 1) * sizeof *units);
+    Unit **units = loop_realloc(loop->units, (loop->unit_count + 1) * sizeof *units);
     if (!units) return system_failed(call);
     loop->units = units;
-    Unit *unit = malloc(sizeof *unit);
+    Unit *unit = loop_calloc(1, sizeof *unit);
     if (!unit) return system_failed(call);
     *unit = (Unit){.index = (int)loop->unit_count, .version = version, .uses_events = uses_events,
                    .prefix = strdup(prefix), .name = strdup(name),
                    .token = strdup(token), .step = step, .internal_step = internal_step, .stride = 1, .row_step = step,
                    .varies_steps = varies_steps, .events.next_time = INFINITY,
                    .start = start, .stop = stop, .tolerance = tolerance, .last_step = last_step,
-                   .ended_cell = ended_cell,
+                   .ended_cell = ended_cell, .ignores_place = ignores_place,
                    .resources = resources ? strdup(resources) : NULL};
     units[loop->unit_count++] = unit;
     if (exchange_size && !(unit->solver = solver_new(loop, unit, exchange, exchange_size)))
         return invalid(call, "a model's states are described wrongly");
+    if (exchange_size && !loop->unrounded && !(loop->unrounded = loop_calloc(loop->reading_cells + 1, sizeof(Cell))))
+        return system_failed(call);
     if (!place_new(folder, &unit->place)) return system_failed(call);
-    if (has_own_stack && !own_memory_new(&unit->memory, unit->index, has_own_heap)) return system_failed(call);
+    if (has_own_stack && !own_memory_new(&unit->memory, loop->first_index + unit->index, has_own_heap)) return system_failed(call);
     return unit_instantiate(loop, unit, library);
 }
 
 /* NULL for no bytes, or no memory. */
 static void *copy_of(const char *bytes, size_t size) {
-    void *copy = size ? malloc(size) : NULL;
+    void *copy = size ? loop_calloc(1, size) : NULL;
     return copy ? memcpy(copy, bytes, size) : NULL;
 }
 
@@ -196,7 +201,7 @@ bool add_range(Call *call) {
         return false;
     if (!within(feed, 1, call->loop->feed_count) || type < 0 || type >= BOOLEAN)
         return invalid(call, "a range has a wrong feed or type");
-    Range *range = malloc(sizeof *range + size);
+    Range *range = loop_calloc(1, sizeof *range + size);
     if (!range) return system_failed(call);
     *range = (Range){.next = unit->ranges, .feed = feed, .type = type, .span_count = size / (2 * sizeof(Cell))};
     snprintf(range->name, sizeof range->name, "%s", name);
@@ -258,11 +263,11 @@ bool add_feed(Call *call) {
     Loop *loop = call->loop;
     int64_t from, to, cells, map_bytes, start_bytes, delay, sample, stride;
     const char *pairs, *start;
-    int unit, inside, average, type, converts;
+    int unit, inside, average, type, converts, adds;
     Conversion how;
-    if (!take(call, "iinnn" "nnni" "iiiiddd" "yy", &unit, &inside, &from, &to, &cells, &delay, &sample, &stride, &average,
+    if (!take(call, "iinnn" "nnni" "iiiiddd" "yyi", &unit, &inside, &from, &to, &cells, &delay, &sample, &stride, &average,
               &type, &converts, &how.form, &how.scales, &how.factor, &how.offset, &how.resolution,
-              &pairs, &map_bytes, &start, &start_bytes) ||
+              &pairs, &map_bytes, &start, &start_bytes, &adds) ||
         !ready(call, ASSEMBLING))
         return false;
     size_t room = inside ? loop->output_cells : start_bytes ? start_bytes / sizeof(Cell) : loop->input_cells;
@@ -271,6 +276,9 @@ bool add_feed(Call *call) {
     Schedule schedule = {delay, sample, stride, 1, inside && average};
     if (!schedule_is_sound(&schedule)) return invalid(call, "a delay, a sampling period or a stride is out of range");
     if (converts && type != FLOAT64 && type != FLOAT32) return invalid(call, "only floats can be converted");
+    const Feed *before = adds && loop->feed_count ? loop->feeds + loop->feed_count - 1 : NULL;
+    if (adds && !(before && before->converts && converts && before->to_cell == (size_t)to && before->cells == (size_t)cells))
+        return invalid(call, "a term does not fit its sum");
     how.narrow = type == FLOAT32;
     /* The reading itself is the row before or, for a unit with no delay, this one. */
     bool has_ring = inside && cells && schedule_reach(&schedule) > (delay > 0);
@@ -278,32 +286,55 @@ bool add_feed(Call *call) {
     size_t depth = has_ring ? (size_t)(lag ? (lag - 1) / sample : 0) + 2 : 0;
     if (depth && depth > (MOST_HISTORY_CELLS - loop->history_cells) / cells)
         return invalid(call, "the delays inside the group hold more than 512 MiB of values");
-    Feed *feeds = realloc(loop->feeds, (loop->feed_count + 1) * sizeof *feeds);
+    Feed *feeds = loop_realloc(loop->feeds, (loop->feed_count + 1) * sizeof *feeds);
     if (!feeds) return system_failed(call);
     loop->feeds = feeds;
     Feed feed = {.unit = unit, .from_cell = from, .to_cell = to, .cells = cells, .inside = inside, .converts = converts,
                  .is_same_step = inside && !delay, .conversion = how, .schedule = schedule,
                  .start = copy_of(start, start_bytes), .ring_cell = loop->history_cells, .ring_depth = depth,
                  .map = copy_of(pairs, map_bytes), .map_cells = map_bytes / (2 * sizeof(Cell)) * 2};
-    if ((start_bytes && !feed.start) || (map_bytes && !feed.map)) return free(feed.start), free(feed.map), system_failed(call);
+    if ((start_bytes && !feed.start) || (map_bytes && !feed.map)) return own_free(feed.start), own_free(feed.map), system_failed(call);
+    if (adds) {
+        Feed *term = feeds + loop->feed_count - 1;
+        term->is_term = true, feed.earlier = term->earlier + 1, feed.is_same_step |= term->is_same_step;
+    }
     feeds[loop->feed_count++] = feed;
     loop->has_same_step_feeds |= feed.is_same_step;
     loop->history_cells += depth * cells;
     return true;
 }
 
-/* To the last feed, before those that it has. */
+/* An image may serve a run with another end and other events, so these three are also legal between steps. */
+bool set_last_step(Call *call) {
+    int64_t last_step;
+    if (!take(call, "n", &last_step)) return false;
+    for (size_t i = 0; i < call->loop->unit_count; i++) call->loop->units[i]->last_step = last_step;
+    return true;
+}
+
+bool drop_overrides(Call *call) {
+    int64_t index;
+    int converts;
+    if (!take(call, "ni", &index, &converts)) return false;
+    if (!within(index, 1, call->loop->feed_count)) return invalid(call, "there is no such input");
+    Feed *feed = call->loop->feeds + index;
+    for (Override *next; feed->overrides; feed->overrides = next) next = feed->overrides->next, own_free(feed->overrides);
+    feed->converts = converts;
+    return true;
+}
+
+/* To a feed, before those that it has. */
 bool add_override(Call *call) {
     Loop *loop = call->loop;
-    int64_t first_row, end_row, cell, size;
+    int64_t index, first_row, end_row, cell, size;
     int adds;
     const char *value;
-    if (!take(call, "nnniy", &first_row, &end_row, &cell, &adds, &value, &size) || !ready(call, ASSEMBLING)) return false;
-    Feed *feed = loop->feed_count ? loop->feeds + loop->feed_count - 1 : NULL;
+    if (!take(call, "nnnniy", &index, &first_row, &end_row, &cell, &adds, &value, &size)) return false;
+    Feed *feed = within(index, 1, loop->feed_count) ? loop->feeds + index : NULL;
     size_t cells = size / sizeof(Cell);
     if (!feed || !cells || !within(cell, cells, feed->cells) || first_row < 0 || (adds && !feed->converts))
         return invalid(call, "an event does not fit its input");
-    Override *override = malloc(sizeof *override + size);
+    Override *override = loop_calloc(1, sizeof *override + size);
     if (!override) return system_failed(call);
     *override = (Override){feed->overrides, first_row, end_row, cell, cells, adds};
     memcpy(override->value, value, size);
@@ -314,7 +345,7 @@ bool add_override(Call *call) {
 bool initialise(Call *call) {
     Loop *loop = call->loop;
     if (!ready(call, ASSEMBLING)) return false;
-    if (!(loop->history = calloc(loop->history_cells + 1, sizeof(Cell)))) return system_failed(call);
+    if (!(loop->history = loop_calloc(loop->history_cells + 1, sizeof(Cell)))) return system_failed(call);
     loop->phase = INITIALISING;
     return loop_initialise(loop);
 }

@@ -16,19 +16,19 @@ static const char *const NAMES3[TYPE_COUNT] = {"Float64", "Float32", "Int8",   "
                                                "UInt16",  "UInt32",  "UInt64", "Boolean", "String", "Binary"};
 
 Batch *batch_new(Type type, size_t reference_count, size_t value_count, size_t value_cells) {
-    Batch *batch = calloc(1, sizeof *batch);
+    Batch *batch = loop_calloc(1, sizeof *batch);
     if (!batch) return NULL;
     *batch = (Batch){
         .type = type,
         .reference_count = reference_count,
         .value_count = value_count,
         .value_cells = value_cells,
-        .references = calloc(reference_count + 1, sizeof(uint32_t)),
-        .cells = calloc(value_count + 1, sizeof(uint32_t)),
-        .runs = calloc(value_count + 1, sizeof(uint32_t)),
-        .values = calloc(value_count + 1, sizeof(Cell)),
-        .sizes = calloc(type == BINARY ? value_count + 1 : 1, sizeof(size_t)),
-        .texts = calloc(type == STRING ? value_count * value_cells + 1 : 1, sizeof(Cell)),
+        .references = loop_calloc(reference_count + 1, sizeof(uint32_t)),
+        .cells = loop_calloc(value_count + 1, sizeof(uint32_t)),
+        .runs = loop_calloc(value_count + 1, sizeof(uint32_t)),
+        .values = loop_calloc(value_count + 1, sizeof(Cell)),
+        .sizes = loop_calloc(type == BINARY ? value_count + 1 : 1, sizeof(size_t)),
+        .texts = loop_calloc(type == STRING ? value_count * value_cells + 1 : 1, sizeof(Cell)),
     };
     if (batch->references && batch->cells && batch->runs && batch->values && batch->sizes && batch->texts) return batch;
     batch_free(batch);
@@ -38,13 +38,13 @@ Batch *batch_new(Type type, size_t reference_count, size_t value_count, size_t v
 void batch_free(Batch *batch) {
     for (Batch *next; batch; batch = next) {
         next = batch->next;
-        free(batch->references);
-        free(batch->cells);
-        free(batch->runs);
-        free(batch->values);
-        free(batch->sizes);
-        free(batch->texts);
-        free(batch);
+        own_free(batch->references);
+        own_free(batch->cells);
+        own_free(batch->runs);
+        own_free(batch->values);
+        own_free(batch->sizes);
+        own_free(batch->texts);
+        own_free(batch);
     }
 }
 

@@ -4,7 +4,6 @@
 #include "object.h"
 
 #include <fcntl.h>
-#include <fnmatch.h>
 #include <ftw.h>
 #include <libgen.h>
 #include <stdlib.h>
@@ -72,7 +71,7 @@ void brought_check(const char *library) {
     Objects all = objects_loaded();
     loaded = (Objects){0};
     EACH(each, &all)
-        if (*each->path == '/' && !path_is_a_models(each->path) && fnmatch(RUNTIME, strrchr(each->path, '/') + 1, FNM_EXTMATCH))
+        if (*each->path == '/' && !path_is_a_models(each->path) && !matches(RUNTIME, strrchr(each->path, '/') + 1))
             objects_add(&loaded, *each);
     if (loaded.count) nftw(fmu, compare_with_the_loaded, 8, FTW_PHYS); /* a new runner has none */
     free(all.items), free(loaded.items);

@@ -42,7 +42,8 @@ bool ready(Call *, Phase);          /* refuses unless a command of that phase is
 Unit *unit_at(Call *, int64_t index); /* refuses if there is none */
 
 /* assemble.c */
-Command create, share_progress, add_unit, set_rhythm, add_batch, add_range, add_feed, add_override;
+Command create, share_progress, add_unit, set_rhythm, add_batch, add_range, add_feed;
+Command set_last_step, drop_overrides, add_override;
 Command assign, set_up, configure, initialise;
 void loop_free(Loop *);
 
@@ -50,7 +51,10 @@ void loop_free(Loop *);
 Command give_warned_steps, warning_texts;
 
 /* runner/stack.c and runner/clock.c */
-Command shift_runner, set_date;
+Command move_loop, set_date;
+
+/* runner/attend.c */
+Command attend;
 
 /* saver.c */
 Command serialize;

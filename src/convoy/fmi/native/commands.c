@@ -124,6 +124,7 @@ static size_t transfer_part(void *place, size_t size, char *bytes, size_t at, bo
 static size_t transfer(Loop *loop, char *bytes, bool restores) {
     size_t at = transfer_part(&loop->step, sizeof loop->step, bytes, 0, restores);
     at = transfer_part(loop->reading, loop->reading_cells * sizeof(Cell), bytes, at, restores);
+    if (loop->unrounded) at = transfer_part(loop->unrounded, loop->reading_cells * sizeof(Cell), bytes, at, restores);
     at = transfer_part(loop->history, loop->history_cells * sizeof(Cell), bytes, at, restores);
     for (size_t i = 0; i < loop->unit_count; i++)
         at = transfer_part(&loop->units[i]->own, sizeof(Surroundings), bytes, at, restores);
@@ -207,7 +208,8 @@ static bool fork_scout(Call *call) {
         return false;
     scout.signal_count /= sizeof *signals, scout.rewinds = rewinds;
     for (size_t i = 0; i < scout.signal_count; i++)
-        if ((size_t)signals[i] >= call->loop->output_cells) return invalid(call, "the window does not fit the group");
+        if ((size_t)(signals[i] < 0 && call->loop->unrounded ? ~signals[i] : signals[i]) >= call->loop->output_cells)
+            return invalid(call, "the window does not fit the group");
     pid_t pid = scout_fork(scout, call->fds[0]);
     return pid < 0 ? system_failed(call) : give(call, "i", pid);
 }
@@ -230,6 +232,8 @@ static const struct {
     {"add_batch", add_batch},
     {"add_range", add_range},
     {"add_feed", add_feed},
+    {"set_last_step", set_last_step},
+    {"drop_overrides", drop_overrides},
     {"add_override", add_override},
     {"assign", assign},
     {"set_up", set_up},
@@ -250,8 +254,9 @@ static const struct {
     {"set_errno", set_errno},
     {"close", close_units},
 #ifdef RUNNER
-    {"shift", shift_runner},
+    {"move", move_loop},
     {"date", set_date},
+    {"attend", attend},
 #endif
 };
 

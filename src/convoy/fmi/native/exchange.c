@@ -60,12 +60,6 @@ bool model_place(Solver *s, double time, const double *states) {
            may(s, with_vector(s, s->set_states, states, s->state_count), "SetContinuousStates");
 }
 
-static bool are_finite(const Solver *s, const double *values) {
-    bool all = true;
-    EACH_STATE(i) all &= isfinite(values[i]);
-    return all;
-}
-
 bool model_slopes(Solver *s, double *slopes) {
     s->at.evaluations++;
     return may(s, with_vector(s, s->get_slopes, slopes, s->state_count), "GetDerivatives") && are_finite(s, slopes);
@@ -113,12 +107,11 @@ static bool update(Solver *s, EventInfo *e) {
     return must(s, status, "UpdateDiscreteStates");
 }
 
-/* Until a state has been seen at its nominal size, it may be far smaller: some exporters give 1 for every state. */
 static bool read_nominals(Solver *s) {
     if (!must(s, with_vector(s, s->get_nominals, s->nominals, s->state_count), "GetNominalsOfContinuousStates")) return false;
     EACH_STATE(i) {
         s->nominals[i] = isnormal(s->nominals[i]) ? fabs(s->nominals[i]) : 1;
-        s->least_sizes[i] = s->nominals[i] / 1024;
+        s->peaks[i] = 0;
     }
     return true;
 }

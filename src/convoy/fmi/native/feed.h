@@ -33,11 +33,20 @@ static inline bool applies(const Override *override, const Feed *feed, int64_t s
     return override->first_row <= start_row && start_row < override->end_row;
 }
 
+/* One value that a feed reads: widened, averaged and scaled. */
+static inline double term_of(Loop *loop, const Feed *feed, const char *input_row, int64_t step, size_t index) {
+    const Conversion *how = &feed->conversion;
+    return scaled(how, SCHEDULE_MEAN(&feed->schedule, step, row, widened(how, cell_at(cells_in(loop, feed, input_row, step, row), index))));
+}
+
 static void stage_floats(Loop *loop, const Feed *feed, const char *input_row, int64_t step) {
+    if (feed->is_term) return;
     const Conversion *how = &feed->conversion;
     for (size_t i = 0; i < feed->cells; i++) {
-        double mean = SCHEDULE_MEAN(&feed->schedule, step, row, widened(how, cell_at(cells_in(loop, feed, input_row, step, row), i)));
-        loop->staged[feed->to_cell + i] = (FloatCell){.wide = converted(how, mean)}.bits;
+        const Feed *term = feed - feed->earlier;
+        double sum = term_of(loop, term, input_row, step, i);
+        while (term++ < feed) sum += term_of(loop, term, input_row, step, i);
+        loop->staged[feed->to_cell + i] = (FloatCell){.wide = to_resolution(how, sum)}.bits;
     }
     for (const Override *each = feed->overrides; each; each = each->next) {
         if (!applies(each, feed, step)) continue;

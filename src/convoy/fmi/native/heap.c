@@ -17,12 +17,12 @@
 #include <unistd.h>
 
 #include "own_call.h"
-#include "own_memory.h"
+#include "plots.h"
 
 enum { WORD = sizeof(size_t), GRAIN = 16, LEAST_BLOCK = 32 };
 enum { IS_FREE = 1, FOLLOWS_FREE = 2, IS_LAST = 4, FLAGS = GRAIN - 1 }; /* a last one has no size at its end */
 enum { EXACT_LISTS = 64, LISTS = 256 }; /* the others have a quarter of a power of 2 each */
-enum { FIRST_SEGMENT_BYTES = 16 << 20, USUAL_SEGMENT_BYTES = 64 << 20, MOST_SEGMENTS = 1 << 15 };
+enum { USUAL_SEGMENT_BYTES = 64 << 20, MOST_SEGMENTS = 1 << 15 };
 enum { LEAST_RELEASED_BYTES = 256 << 10, MOST_KEPT_BYTES = 32 << 20, LARGEST_PAGE_BYTES = 64 << 10 };
 static const size_t MOST_BYTES = (size_t)1 << 46;
 
@@ -32,6 +32,8 @@ typedef struct Block {
 } Block;
 
 struct Heap {
+    int plot;
+    size_t mapped_bytes;
     size_t released_from; /* a block so large gives its pages back as it is freed */
     uint64_t has_blocks[LISTS / 64];
     Block *lists[LISTS];
@@ -82,7 +84,7 @@ static void list(Heap *heap, Block *block) {
     if (next) next->head |= FOLLOWS_FREE, ((size_t *)next)[-1] = size_of(block);
 }
 
-/* Its links are cleared, as an address would differ from copy to copy. */
+/* Its links are cleared, as an address can differ from copy to copy. */
 static void unlist(Heap *heap, Block *block) {
     int at = list_of(size_of(block));
     if (block->next) block->next->previous = block->previous;
@@ -121,23 +123,24 @@ static size_t trim(Heap *heap, Block *block, size_t size) {
 }
 
 /* Its first `skipped_bytes` are left out. With no `heap`, a new one comes after those. */
-static Heap *add_segment(Heap *heap, size_t bytes, size_t skipped_bytes) {
-    char *start = map_shifted(bytes, PROT_READ | PROT_WRITE);
+static Heap *add_segment(Heap *heap, int plot, size_t bytes, size_t skipped_bytes) {
+    char *start = plot_map_segment(plot, heap ? heap->mapped_bytes : 0, bytes);
     if (start == MAP_FAILED) return NULL;
     size_t index = segment_count++;
     if (index >= MOST_SEGMENTS) return munmap(start, bytes), NULL;
     if (!heap) {
         OWN_CALL(SYS_madvise, start, bytes, MADV_NOHUGEPAGE); /* or the smallest unit would take 2 MiB */
         heap = (Heap *)(start + skipped_bytes), skipped_bytes += roundup(sizeof *heap, 64);
-        heap->released_from = LEAST_RELEASED_BYTES;
+        heap->plot = plot, heap->released_from = LEAST_RELEASED_BYTES;
     }
+    heap->mapped_bytes += bytes;
     Block *all = (Block *)(start + skipped_bytes + WORD);
     all->head = bytes - skipped_bytes - GRAIN + IS_LAST;
     segments[index] = (Segment){start, start + bytes, room_of(all), heap};
     return list(heap, all), heap;
 }
 
-Heap *heap_new(size_t skipped_bytes) { return add_segment(NULL, FIRST_SEGMENT_BYTES, skipped_bytes); }
+Heap *heap_new(int plot, size_t skipped_bytes) { return add_segment(NULL, plot, FIRST_SEGMENT_BYTES, skipped_bytes); }
 
 /* The newest of its own list if that is large enough, and otherwise one of the next list that has any. */
 static Block *find(const Heap *heap, size_t size) {
@@ -154,7 +157,8 @@ void *heap_take(Heap *heap, size_t room_bytes, size_t alignment, bool is_zeroed)
     if (room_bytes > MOST_BYTES || alignment > MOST_BYTES) return errno = ENOMEM, NULL;
     size_t size = size_for(room_bytes), sought = size + (alignment > GRAIN ? alignment + LEAST_BLOCK : 0);
     Block *block = find(heap, sought);
-    if (!block && add_segment(heap, MAX(roundup(sought + GRAIN, LARGEST_PAGE_BYTES), USUAL_SEGMENT_BYTES), 0)) block = find(heap, sought);
+    size_t segment_bytes = MAX(roundup(sought + GRAIN, LARGEST_PAGE_BYTES), USUAL_SEGMENT_BYTES);
+    if (!block && add_segment(heap, heap->plot, segment_bytes, 0)) block = find(heap, sought);
     if (!block) return errno = ENOMEM, NULL;
     unlist(heap, block);
     if ((uintptr_t)room_of(block) & (alignment - 1)) {

@@ -7,7 +7,7 @@
 
 typedef struct Heap Heap;
 
-Heap *heap_new(size_t skipped_bytes); /* before its first block; a multiple of 64. NULL if there is no memory */
+Heap *heap_new(int plot, size_t skipped_bytes); /* before its first block; a multiple of 64. NULL if there is no memory */
 void *heap_take(Heap *, size_t size, size_t alignment, bool is_zeroed); /* the alignment is a power of 2. NULL sets errno */
 
 Heap *heap_of(const void *block); /* NULL if it is another allocator's */

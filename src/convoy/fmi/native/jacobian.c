@@ -10,7 +10,7 @@
 
 #include "solver.h"
 
-enum { FEW_ENTRIES = 32 };
+enum { FEW_ENTRIES = 32, BALANCINGS = 8, UNPROBED_EVALUATIONS = 32 };
 static const double NUDGE = 0x1p-20; /* of a state's size. The usual 2^-26 would give more rounding noise */
 
 /* An entry's effect is the share of its row's size that it brings about in one step, from the whole of its column's size. */
@@ -108,7 +108,7 @@ static void fill(Solver *s) {
     }
 }
 
-/* Whether the Jacobian foretells what the probe has found. Also notes its strength. */
+/* Whether the Jacobian foretells what the probe has found. */
 static bool explains_response(Solver *s, double h) {
     Columns matrix = s->jacobian.matrix;
     double *sums = s->scratch[0], *sizes = s->scratch[1];
@@ -118,12 +118,36 @@ static bool explains_response(Solver *s, double h) {
         sums[matrix.rows[e]] += effect, sizes[matrix.rows[e]] += fabs(effect);
     }
     bool explains = true;
-    s->at.strength = 0;
-    EACH_STATE(i) {
-        explains &= h * fabs(sums[i] - s->response[i]) <= s->nudges[i] / 16 + h * sizes[i] / 4096;
-        s->at.strength = larger(s->at.strength, sizes[i] / s->nudges[i]);
-    }
+    EACH_STATE(i) explains &= h * fabs(sums[i] - s->response[i]) <= s->nudges[i] / 16 + h * sizes[i] / 4096;
     return explains;
+}
+
+/* Within 7%. */
+static double rough_root(double x) {
+    uint64_t bits;
+    memcpy(&bits, &x, sizeof bits);
+    bits = (bits >> 1) + (1023ull << 51);
+    memcpy(&x, &bits, sizeof x);
+    return x;
+}
+
+/* A bound on the Jacobian's eigenvalues. Any scales of the states give one: the largest sum of a row's entries, so scaled.
+ * Their own sizes give a poor one where a large state drives a small one, so the scales are balanced a few times. */
+static double strength_of(Solver *s) {
+    Columns matrix = s->jacobian.matrix;
+    double *scales = s->scratch[0], *sums = s->scratch[1], least = INFINITY;
+    EACH_STATE(i) scales[i] = s->nudges[i];
+    for (int round = 0; round < BALANCINGS; round++) {
+        double most = 0;
+        EACH_STATE(i) sums[i] = 0;
+        EACH_STATE(j) ENTRIES(e, matrix, j) sums[matrix.rows[e]] += fabs(matrix.values[e]) * scales[j];
+        EACH_STATE(i) {
+            double rate = sums[i] / scales[i];
+            most = larger(most, isnan(rate) ? INFINITY : rate), scales[i] *= rough_root(1 + 256 * s->unit->step * rate);
+        }
+        least = smaller(least, most);
+    }
+    return least;
 }
 
 bool jacobian_refresh(Solver *s, double h) {
@@ -139,14 +163,18 @@ bool jacobian_refresh(Solver *s, double h) {
         fill(s);
         if (has_failed(s)) return false;
     }
+    s->at.strength = strength_of(s);
     s->at.refreshed_at = s->at.evaluations, s->at.depends_on_time = true, s->factored_for = NAN;
     return !has_failed(s);
 }
 
 static bool is_stiff(const Solver *s, double h) { return h * s->at.strength > 0.5; }
 
+/* One that is too weak can hold the substeps at the edge of stability, where none fails. So it is probed now and then too. */
 bool jacobian_is_stale(Solver *s, double h) {
-    if (!is_stiff(s, h)) return s->state_count && !s->at.entry_count;
+    if (!s->at.entry_count) return s->state_count;
+    if (!is_stiff(s, h) && (!s->at.level || s->at.evaluations < s->at.probed_at + UNPROBED_EVALUATIONS)) return false;
+    s->at.probed_at = s->at.evaluations;
     const double *response = probe(s, s->at.time, s->states, s->slopes);
     EACH_STATE(i) if (h * fabs(response[i] - s->response[i]) > s->nudges[i] / 4) return true;
     return false;
@@ -155,7 +183,7 @@ bool jacobian_is_stale(Solver *s, double h) {
 /* The slopes' own change with time. Once that is zero, it is taken to stay so until the next refresh. */
 void jacobian_in_time(Solver *s, double h) {
     double later = s->at.time + h / 1024, *slopes = s->time_slopes;
-    bool is_known = s->at.depends_on_time && later > s->at.time && model_place(s, later, s->states) && model_slopes(s, slopes);
+    bool is_known = s->at.depends_on_time && !is_gentle(s, h) && later > s->at.time && model_place(s, later, s->states) && model_slopes(s, slopes);
     s->at.depends_on_time &= !is_known;
     EACH_STATE(i) {
         slopes[i] = is_known ? (slopes[i] - s->slopes[i]) / (later - s->at.time) : 0;

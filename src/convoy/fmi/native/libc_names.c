@@ -13,7 +13,6 @@
 #include "own_names.h"
 
 #include <dlfcn.h>
-#include <fnmatch.h>
 #include <gnu/lib-names.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -55,8 +54,6 @@ static struct Variable {
 static Object libc, libm;
 static void *libm_handle;
 static unsigned long long loads_judged;
-
-static bool matches(const char *pattern, const char *name) { return !fnmatch(pattern, name, FNM_EXTMATCH); }
 
 bool libc_name_is_standard(const char *name) {
     if (object_find(&libm, name, NULL)) /* ISO C leaves these to programs */

@@ -71,10 +71,10 @@ PyObject *line_begin(Line *line, PyObject *window) {
     PyObject *inputs, *signals, *pins, *echoes, *expected;
     Request request = {0};
     int64_t count, exact_count;
-    double timeout_s;
+    double timeout_s, patience_s;
     if (!line->scout.board || line->asked || !PyTuple_Check(window)) return PyErr_Format(PyExc_ValueError, "the scout can take no window now");
-    if (!PyArg_ParseTuple(window, "SLdSSLdLSS", &inputs, &count, &timeout_s, &signals, &pins, &exact_count,
-                          &request.nudge, &request.probe_blocks, &echoes, &expected))
+    if (!PyArg_ParseTuple(window, "SLdSSLdLSSd", &inputs, &count, &timeout_s, &signals, &pins, &exact_count,
+                          &request.nudge, &request.probe_blocks, &echoes, &expected, &patience_s))
         return NULL;
     const Scout *scout = &line->scout;
     const Board *board = &line->board;

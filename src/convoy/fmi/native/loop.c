@@ -1,4 +1,4 @@
-/* The contract's loop, for the units of one group. */
+/* The plain loop of docs/scenarios.md, for the units of one group. */
 #include <string.h>
 #include <time.h>
 
@@ -23,9 +23,9 @@ typedef struct {
 } Turn;
 
 /* Completes a unit's inputs once those before it have stepped. */
-static void stage_in_turn(Loop *loop, const Unit *unit, bool is_due, Turn *turn) {
+static void stage_in_turn(Loop *loop, const Unit *unit, bool is_due, const char *input_row, Turn *turn) {
     for (; loop->has_same_step_feeds && turn->feed < loop->feed_count && loop->feeds[turn->feed].unit <= unit->index; turn->feed++)
-        if (loop->feeds[turn->feed].is_same_step) stage_feed(loop, loop->feeds + turn->feed, NULL, loop->step + 1);
+        if (loop->feeds[turn->feed].is_same_step) stage_feed(loop, loop->feeds + turn->feed, input_row, loop->step + 1);
     for (; turn->nudge < loop->nudge_count && loop->nudges[turn->nudge].unit <= unit->index; turn->nudge++) {
         const Nudge *nudge = loop->nudges + turn->nudge;
         Cell *cell = loop->staged + nudge->cell;
@@ -79,7 +79,7 @@ static bool set_inputs_for_step(Loop *loop, Unit *unit, double time) {
 static bool get_outputs(Loop *loop, Unit *unit) {
     for (Batch *batch = unit->outputs; batch; batch = batch->next) {
         if (!batch_get(loop, unit, batch, loop->reading, loop->phase == STEPPING)) return false;
-        if (unit->solver) solver_round(unit->solver, batch, loop->reading);
+        if (unit->solver) solver_round(unit->solver, batch);
     }
     return true;
 }
@@ -143,7 +143,7 @@ bool loop_step(Loop *loop, const char *input_row, char *output_row) {
     for (size_t i = 0; i < loop->unit_count; i++) {
         Unit *unit = loop->units[i];
         bool is_due = unit->stride == 1 || (loop->step + 1) % unit->stride == 0;
-        if (loop->has_same_step_feeds || loop->nudge_count) stage_in_turn(loop, unit, is_due, &turn);
+        if (loop->has_same_step_feeds || loop->nudge_count) stage_in_turn(loop, unit, is_due, input_row, &turn);
         if (unit->ended || !is_due) continue;
         /* It is rounded here, and not in the unit's modes. */
         loop->step_time = unit->start + (double)(loop->step + 1 - unit->stride) * unit->row_step;

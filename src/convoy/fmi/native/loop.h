@@ -109,6 +109,7 @@ typedef struct {
     Batch *inputs, *outputs;
     Range *ranges;
     Place *place;
+    bool ignores_place; /* and libc's generators, so it may as well have another unit's */
     OwnMemory memory;
     Surroundings own;
     uint64_t outer_float_modes;
@@ -135,7 +136,7 @@ typedef struct {
     int unit;
     size_t from_cell, to_cell, cells;
     bool inside, converts;
-    bool is_same_step; /* it is inside, and must wait until the earlier units have stepped */
+    bool is_same_step; /* it or an earlier term is inside, and must wait until the earlier units have stepped */
     Conversion conversion;
     Schedule schedule; /* of one from outside, only the stride counts */
     Cell *start;       /* stands in for a producer's cells, if the input has only events */
@@ -143,6 +144,8 @@ typedef struct {
     size_t ring_cell, ring_depth; /* its sampled rows in `history`; none if it reads the row before */
     Cell *map;                    /* pairs of a value and its replacement */
     size_t map_cells;
+    bool is_term;   /* of a sum, and not its last, which stages it */
+    size_t earlier; /* the terms before it in its sum, which are the feeds before it */
     bool held; /* while initialising, its producer has no value yet */
 } Feed;
 
@@ -173,6 +176,7 @@ typedef struct {
     double step_time; /* at which the step that a unit is taking begins */
     size_t input_cells, output_cells, reading_cells, staged_cells, history_cells;
     Cell *reading; /* the output row, then the outputs that are not kept */
+    Cell *unrounded; /* as in decimals.h, for the cells of the reading that Convoy's solver rounds. NULL if no unit has it */
     Cell *staged;  /* every connected input's value */
     Cell *applied; /* the same for the step before; NULL if there is no event or discrete input */
     Cell *history;
@@ -222,7 +226,7 @@ struct Solver *solver_new(Loop *, Unit *, const char *description, size_t size);
 bool solver_prepare(struct Solver *); /* once its unit has its parameters */
 bool solver_settle(struct Solver *, bool step_is_done); /* from event mode to continuous-time mode */
 bool solver_step(struct Solver *, double time);
-void solver_round(const struct Solver *, const Batch *outputs, Cell *row);
+void solver_round(const struct Solver *, const Batch *outputs); /* in the reading */
 size_t solver_save(struct Solver *, char *bytes); /* with no bytes it only measures */
 size_t solver_restore(struct Solver *, const char *bytes, size_t size); /* how many it has taken, or 0 */
 void solver_free(struct Solver *);

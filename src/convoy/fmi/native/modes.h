@@ -17,12 +17,15 @@
 #endif
 
 enum { X87_FLAGS = 0x3f };
+#define FLOAT_FLAGS (0x3full << 48 | 0x3f)
 
 static inline uint64_t float_modes(void) {
-    uint32_t sse;
-    uint16_t control, status;
+    volatile uint32_t sse;
+    volatile uint16_t control, status;
     __asm__ volatile("stmxcsr %0; fnstcw %1; fnstsw %2" : "=m"(sse), "=m"(control), "=m"(status) : : "memory");
-    return (uint64_t)(status & X87_FLAGS) << 48 | (uint64_t)control << 32 | (sse & 0xffff);
+    uint64_t modes = (uint64_t)(status & X87_FLAGS) << 48 | (uint64_t)control << 32 | (sse & 0xffff);
+    sse = status = 0; /* a model may read this stack, and the flags between two units differ after a restore */
+    return modes;
 }
 
 static inline void set_float_modes(uint64_t modes) {
@@ -38,6 +41,7 @@ static inline void set_float_modes(uint64_t modes) {
 #elif defined(__aarch64__)
 
 #define DEFAULT_FLOAT_MODES 0
+#define FLOAT_FLAGS (0xffffffffull << 32)
 
 static inline uint64_t float_modes(void) {
     uint64_t control, status;

@@ -7,7 +7,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
-enum { SPARE_REPLY_BYTES = 256, SHIFTS = 251, LARGEST_GAP_BYTES = 64 << 20 };
+enum { SPARE_REPLY_BYTES = 256, SHIFTS = 251, SHIFTS_STRIDE = 97, LARGEST_GAP_BYTES = 64 << 20 };
 
 static size_t shift; /* see shift_addresses */
 
@@ -66,9 +66,9 @@ static char *reserve(char *hint, size_t size) { return mmap(hint, size, PROT_NON
 
 /* A mapping gets the first gap that fits, usually from above. So this fills the gaps, and takes `shift` pages beyond them.
    Large mappings are aligned to huge pages. To move those too at little cost in `ulimit -v`, it takes one page in each of `shift` such. */
-static PyObject *shift_addresses(PyObject *module, PyObject *number) {
+static PyObject *shift_addresses(PyObject *module, PyObject *line) {
     size_t page_bytes = getpagesize();
-    shift = PyLong_AsSize_t(number) % SHIFTS;
+    shift = (1 + PyLong_AsSize_t(line)) * SHIFTS_STRIDE % SHIFTS;
     if (PyErr_Occurred()) return NULL;
     copys_shift = shift; /* for the stacks and heaps of units */
     char *beyond = reserve(NULL, LARGEST_GAP_BYTES), *taken = reserve(NULL, LARGEST_GAP_BYTES);
@@ -138,6 +138,7 @@ static bool add_numbers(PyObject *module) {
     static const char errors[] = {TROUBLE_ERRORS, 0};
 #define ADD(name, ...) !PyModule_AddIntConstant(module, #name, name) &&
     return SHARED_NUMBERS(ADD) ADD(LOG_FLAGS) ADD(SCRIPT_AT) ADD(PROGRESS_AT) ADD(OWN_END)
+        ADD(MAPPINGS_TOP) ADD(STARTING_END)
            !PyModule_AddObjectRef(module, "TROUBLE_ERRORS", PyBytes_FromString(errors));
 }
 

@@ -3,6 +3,7 @@
 
 #include <dlfcn.h>
 #include <fnmatch.h>
+#include <locale.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -81,7 +82,15 @@ bool objects_define(const Objects *list, const char *name, const char *version) 
     return false;
 }
 
-bool path_is_a_models(const char *path) { return path && !fnmatch("*/unit-*/fmu/*", path, 0); }
+/* By bytes, or what it allocates would depend on the host's locale, and move a model's blocks. */
+bool matches(const char *pattern, const char *text) {
+    locale_t before = uselocale(newlocale(LC_ALL_MASK, "C", NULL)); /* which is libc's own, and needs no freeing */
+    bool does = !fnmatch(pattern, text, FNM_EXTMATCH);
+    uselocale(before);
+    return does;
+}
+
+bool path_is_a_models(const char *path) { return path && matches("*/unit-*/fmu/*", path); }
 
 /* The loader's name for the program itself is empty. */
 bool path_is_brought(const char *path) { return *path && (*path != '/' || path_is_a_models(path)); }

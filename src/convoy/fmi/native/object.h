@@ -45,6 +45,7 @@ bool object_at(const void *address, Object *found);
 void objects_add(Objects *list, Object object);
 Objects objects_loaded(void); /* the caller frees the items */
 bool objects_define(const Objects *list, const char *name, const char *version); /* with that version, if one is given */
+bool matches(const char *pattern, const char *text); /* as a shell with extended patterns has it */
 bool path_is_a_models(const char *path);
 bool path_is_brought(const char *path); /* by a model, and not the system's */
 bool path_is_brought_with(const char *path, const char *other); /* and not by another unit than the other */

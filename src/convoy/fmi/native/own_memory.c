@@ -8,6 +8,7 @@
 #include "own_memory.h"
 
 #include <errno.h>
+#include <malloc.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -20,7 +21,7 @@
 enum { LEAST_STACK_BYTES = 8 << 20, MOST_STACK_BYTES = 1 << 30, GUARD_BYTES = 1 << 20, SPARE_BYTES = 64 << 10 };
 enum { PLAIN_ALIGNMENT = 16, LINE_BYTES = 64 };
 
-int copys_shift;
+static Heap *loops_heap;
 
 #ifdef __x86_64__
 __asm__(".text; .globl call_on_stack; .hidden call_on_stack\n"
@@ -40,31 +41,19 @@ __asm__(".text; .globl call_on_stack; .hidden call_on_stack\n"
         "  ret; .cfi_endproc\n");
 #endif
 
-size_t shifted_bytes(void) { return copys_shift ? (1 + copys_shift % 509) * (size_t)SMALL_PAGE_BYTES : 0; }
-
-/* The kernel may align a large mapping to a huge page, which would undo the shift. So this maps more, and picks the start.
- * What lies below that is given back, so that the next mapping is shifted too. */
-char *map_shifted(size_t bytes, int protection) {
-    size_t spare_bytes = copys_shift ? HUGE_PAGE_BYTES - SMALL_PAGE_BYTES : 0;
-    char *mapping = mmap(NULL, bytes + spare_bytes, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (mapping == MAP_FAILED || !copys_shift) return mapping;
-    size_t below_bytes = -((size_t)mapping + shifted_bytes()) % HUGE_PAGE_BYTES;
-    if (below_bytes) munmap(mapping, below_bytes);
-    return mapping + below_bytes;
-}
-
 /* Units begin at different places in their pages, or they would compete for the same lines of the CPU's cache. */
-bool own_memory_new(OwnMemory *own, int unit_index, bool with_heap) {
-    size_t skipped_bytes = (5 * unit_index + copys_shift) % 31 * LINE_BYTES;
+bool own_memory_new(OwnMemory *own, int index_in_group, bool with_heap) {
+    int plot = FIRST_UNITS_PLOT + index_in_group;
+    size_t skipped_bytes = (5 * index_in_group + copys_shift) % 31 * LINE_BYTES;
     struct rlimit limit;
     if (OWN_CALL(SYS_prlimit64, 0, RLIMIT_STACK, NULL, &limit)) return false;
     size_t bytes = roundup(MIN(MAX(limit.rlim_cur, LEAST_STACK_BYTES), MOST_STACK_BYTES), SPARE_BYTES) + SPARE_BYTES;
-    char *guard = map_shifted(GUARD_BYTES + bytes, PROT_NONE);
+    char *guard = plot_map_stack(plot, GUARD_BYTES + bytes);
     if (guard == MAP_FAILED) return false;
-    *own = (OwnMemory){NULL, guard + GUARD_BYTES + bytes - skipped_bytes, guard, bytes};
+    *own = (OwnMemory){NULL, guard + GUARD_BYTES + bytes - skipped_bytes, guard, bytes, plot};
     if (OWN_CALL(SYS_mprotect, guard + GUARD_BYTES, bytes, PROT_READ | PROT_WRITE)) return false;
     OWN_CALL(SYS_madvise, guard + GUARD_BYTES, bytes, MADV_NOHUGEPAGE);
-    return !with_heap || (own->heap = heap_new(skipped_bytes));
+    return !with_heap || (own->heap = heap_new(plot, skipped_bytes));
 }
 
 void own_memory_wipe_stack(const OwnMemory *own) {
@@ -83,11 +72,12 @@ static void *own_malloc(size_t size) {
     return heap ? heap_take(heap, size, PLAIN_ALIGNMENT, false) : malloc(size);
 }
 
-void *own_calloc(size_t count, size_t size) {
-    Heap *heap = running_heap();
+static void *calloc_from(Heap *heap, size_t count, size_t size) {
     if (!heap) return calloc(count, size);
     return __builtin_mul_overflow(count, size, &size) ? (errno = ENOMEM, NULL) : heap_take(heap, size, PLAIN_ALIGNMENT, true);
 }
+
+void *own_calloc(size_t count, size_t size) { return calloc_from(running_heap(), count, size); }
 
 void own_free(void *block) {
     Heap *heap = block ? heap_of(block) : NULL;
@@ -99,6 +89,30 @@ static void *own_realloc(void *block, size_t size) {
     Heap *heap = heap_of(block);
     if (!heap) return realloc(block, size);
     return size ? heap_resize(heap, block, size) : (heap_give_back(heap, block), NULL);
+}
+
+bool loop_heap_new(void) { return (loops_heap = heap_new(LOOPS_PLOT, 0)); }
+void *loop_calloc(size_t count, size_t size) { return calloc_from(loops_heap, count, size); }
+void *loop_realloc(void *block, size_t size) { return block ? own_realloc(block, size) : loop_calloc(1, size); }
+
+/* For a unit that has its process's heap. It uses up the gaps, which differ from process to process, so the objects that the
+ * model makes next lie in new pages, and in the same order everywhere. Some models add up their objects in that order. */
+void fill_libcs_gaps(void) {
+    int models_errno = errno;
+    enum { LARGE = 64 << 10, CACHED = 1032, STEP = 16 }; /* glibc keeps a list of gaps for each size up to CACHED */
+    char *volatile taken = malloc(256 << 10); /* glibc then maps only larger objects apart, as it does after Python's start */
+    free(taken);
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations" /* mallinfo2 needs glibc 2.33 */
+    struct mallinfo heap = mallinfo();
+    char *unused_from = (char *)sbrk(0) - heap.keepcost;
+    long most_bytes = heap.fordblks + (1L << 20); /* should these objects come from another heap, as a thread's do */
+    for (size_t size = LARGE; size > STEP; size = size > 2 * CACHED ? size / 2 : size > CACHED ? CACHED : size - STEP) {
+        do taken = malloc(size);
+        while (taken && taken < unused_from && (most_bytes -= size) > 0);
+        free(realloc(taken, size + 2 * CACHED)); /* or it would be a new gap */
+    }
+    malloc_trim(0), taken = malloc(getpagesize()); /* the rest of the last page is used too */
+    errno = models_errno;
 }
 
 static void *own_aligned_alloc(size_t alignment, size_t size) {

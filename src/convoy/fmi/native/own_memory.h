@@ -6,21 +6,17 @@
 #include <stddef.h>
 
 #include "heap.h"
+#include "plots.h"
 
 /* Both are NULL for a unit that has its process to itself, and so uses that one's. */
 typedef struct {
     Heap *heap;
     char *stack_top, *stack_mapping;
     size_t stack_bytes;
+    int plot;
 } OwnMemory;
 
-extern int copys_shift; /* see shift_runner in runner/stack.c, and shift_addresses in module.c */
-enum { SMALL_PAGE_BYTES = 4096, HUGE_PAGE_BYTES = 2 << 20 };
-
-size_t shifted_bytes(void); /* how far this copy's memory lies below the edge of a huge page: whole pages, and 0 with no shift */
-char *map_shifted(size_t bytes, int protection); /* as an anonymous mmap, but it begins that far below such an edge */
-
-bool own_memory_new(OwnMemory *, int unit_index, bool with_heap); /* false sets errno */
+bool own_memory_new(OwnMemory *, int index_in_group, bool with_heap); /* false sets errno */
 void own_memory_wipe_stack(const OwnMemory *); /* legal while no call is under way on it */
 void own_memory_free(OwnMemory *);
 
@@ -31,5 +27,12 @@ bool call_on_stack(void *argument, bool (*function)(void *), char *top);
 void *own_calloc(size_t count, size_t size);
 void own_free(void *block);
 void *own_allocator(const char *name); /* what stands in for this function of libc's, or NULL */
+
+/* For what the loop keeps. In a runner that lies apart from libc's heap, as it depends on a unit's wires. `own_free` frees it. */
+bool loop_heap_new(void);
+void *loop_calloc(size_t count, size_t size);
+void *loop_realloc(void *block, size_t size);
+
+void fill_libcs_gaps(void);
 
 #endif

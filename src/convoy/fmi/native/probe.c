@@ -44,6 +44,7 @@ typedef struct {
 typedef struct {
     int unit;
     size_t cell;
+    const Cell *value; /* unrounded, if that can be had */
     Trace trace;
     double size;
     bool is_measured; /* in this block, and then its unit's pins are nudged by `dither` of their ranges */
@@ -83,25 +84,42 @@ static Trace new_trace(Type type) { return (Trace){is_whole(type), is_whole(type
 
 static bool is_among(const int32_t *cells, size_t count, size_t cell) {
     for (size_t i = 0; i < count; i++)
-        if ((size_t)cells[i] == cell) return true;
+        if ((size_t)(cells[i] < 0 ? ~cells[i] : cells[i]) == cell) return true;
     return false;
 }
 
+/* As in linear.h, or -1 if the master has no model of what this feed gives to that cell. */
+static int32_t pin_number(const Scout *scout, const Feed *feed, size_t staged_cell) {
+    size_t element = staged_cell - feed->to_cell;
+    if (feed->inside) return element ? -1 : (int32_t)(scout->loop->input_cells + (feed - scout->loop->feeds));
+    return is_among(scout->pins, scout->pin_count, feed->from_cell + element) ? (int32_t)(feed->from_cell + element) : -1;
+}
+
+/* A sum is nudged as a whole, so it is one pin, which has the first of its terms that has a number. */
 static void add_pin(Probe *probe, const Scout *scout, int unit, size_t staged_cell, Type type) {
     const Loop *loop = scout->loop;
     for (const Feed *feed = loop->feeds; feed < loop->feeds + loop->feed_count; feed++) {
-        size_t element = staged_cell - feed->to_cell;
-        if (staged_cell < feed->to_cell || element >= feed->cells) continue;
+        if (staged_cell < feed->to_cell || staged_cell - feed->to_cell >= feed->cells) continue;
         if (feed->start || (is_whole(type) && feed->map_cells)) continue;
-        size_t number = feed->inside ? loop->input_cells + (feed - loop->feeds) : feed->from_cell + element;
-        if (feed->inside ? element == 0 : is_among(scout->pins, scout->pin_count, number))
-            probe->pins[probe->pin_count++] = (Pin){unit, number, staged_cell, feed, new_trace(type)};
+        int32_t number = pin_number(scout, feed, staged_cell);
+        if (number < 0) continue;
+        probe->pins[probe->pin_count++] = (Pin){unit, number, staged_cell, feed, new_trace(type)};
+        return;
     }
+}
+
+/* The next term of its sum, or NULL. */
+static const Feed *next_term(const Feed *feed) { return feed->is_term ? feed + 1 : NULL; }
+
+static void add_output(Probe *probe, const Loop *loop, int unit, size_t cell, Type type) {
+    const Cell *row = loop->units[unit]->solver && type == FLOAT64 ? loop->unrounded : loop->reading;
+    probe->outputs[probe->output_count++] = (Output){unit, cell, row + cell, new_trace(type)};
 }
 
 static bool is_read(const Probe *probe, const Scout *scout, size_t cell) {
     for (const Pin *pin = probe->pins; pin < probe->pins + probe->pin_count; pin++)
-        if (pin->feed->inside && pin->feed->from_cell == cell) return true;
+        for (const Feed *feed = pin->feed; feed; feed = next_term(feed))
+            if (feed->inside && feed->from_cell == cell) return true;
     return is_among(scout->signals, scout->signal_count, cell);
 }
 
@@ -120,7 +138,7 @@ Probe *probe_new(const Scout *scout) {
         for (const Batch *batch = scout->loop->units[unit]->outputs; batch; batch = batch->next)
             for (size_t i = 0; i < batch->value_count && is_modelled(batch->type); i++)
                 if (probe->output_count < MOST_OUTPUTS && is_read(probe, scout, batch->cells[i]))
-                    probe->outputs[probe->output_count++] = (Output){unit, batch->cells[i], new_trace(batch->type)};
+                    add_output(probe, scout->loop, unit, batch->cells[i], batch->type);
     return probe;
 }
 
@@ -271,7 +289,7 @@ static bool take_nudged_block(Probe *probe, const Scout *scout, bool finely, con
         for (Pin *pin = probe->pins; pin < probe->pins + probe->pin_count && !is_test; pin++)
             pin->trace.added[slot_of(probe)][k] = value_in(loop->staged[pin->staged_cell], pin->trace.is_whole) - pin->trace.values[k];
         for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
-            double change = value_in(loop->reading[output->cell], output->trace.is_whole) - output->trace.values[k];
+            double change = value_in(*output->value, output->trace.is_whole) - output->trace.values[k];
             if (is_test) output->tested = fmax(k ? output->tested : 0, fabs(change));
             else output->trace.added[slot_of(probe)][k] = change;
         }
@@ -330,13 +348,14 @@ static void send_model(Probe *probe, const Scout *scout, const Output *output) {
     Model model = output->model;
     model.term_count = 0;
     for (int i = 0; i < output->model.term_count; i++) {
-        Term term = output->model.terms[i];
-        Pin *pin = first_pin(probe, output->unit) + term.pin;
+        Pin *pin = first_pin(probe, output->unit) + output->model.terms[i].pin;
         confirm_pin(probe, scout, pin);
-        /* Its unit gets a multiple of the change that the master knows of. */
-        for (int j = 0; j <= model.order && pin->feed->converts; j++) term.weights[j] *= pin->feed->conversion.factor;
-        term.pin = pin->number;
-        if (!pin->unheard_probes) model.terms[model.term_count++] = term;
+        for (const Feed *feed = pin->feed; feed && !pin->unheard_probes && model.term_count < MODEL_TERMS; feed = next_term(feed)) {
+            Term term = output->model.terms[i];
+            /* Its unit gets a multiple of the change that the master knows of. */
+            for (int j = 0; j <= model.order && feed->converts; j++) term.weights[j] *= feed->conversion.factor;
+            if ((term.pin = pin_number(scout, feed, pin->staged_cell)) >= 0) model.terms[model.term_count++] = term;
+        }
     }
     model.block = probe->block, model.cell = output->cell, model.is_whole = output->trace.is_whole, model.quantum = output->trace.quantum;
     memcpy(scout->models + scout->board->model_bytes, &model, MODEL_BYTES(model.term_count));
@@ -350,7 +369,7 @@ void probe_note_step(Probe *probe, const Scout *scout, const Request *request) {
     for (Pin *pin = probe->pins; pin < probe->pins + probe->pin_count; pin++)
         pin->trace.values[k] = value_in(loop->staged[pin->staged_cell], pin->trace.is_whole);
     for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++)
-        output->trace.values[k] = value_in(loop->reading[output->cell], output->trace.is_whole);
+        output->trace.values[k] = value_in(*output->value, output->trace.is_whole);
     if (k < BLOCK_STEPS - 1) return;
     rewind_checkpoint(BLOCK_END);
     prepare(probe, request->nudge);

@@ -4,7 +4,8 @@
  * keeps a copy of the page and leaves it writable. A step dirties the same few pages again and again, so
  * after the first round a checkpoint or a rewind is a few memcpy calls, and no system call.
  *
- * Slot 0 and a probe's two have room for any model. The other slots serve only while few pages are dirty.
+ * Slot 0 and a probe's two have room for any model. The other slots serve only while few pages are dirty, or not
+ * many more than a single step has dirtied. A model that writes so much in a step is slow enough to repay the copies.
  */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -25,7 +26,9 @@ enum {
     SPARE_HEAP_BYTES = 16 << 20,
     THREAD_BLOCK_BYTES = 4096,
     FEW_BYTES = 256 << 10,
+    SMALL_SLOT_BYTES = 8 << 20,
     ROUNDS_BETWEEN_SWEEPS = 16,
+    ROOM_STEPS = 3, /* times what a step has dirtied, as a solver does not need all its memory in each */
 };
 
 typedef struct {
@@ -36,15 +39,18 @@ typedef struct {
 
 /* It lies in a mapping of its own, which is neither protected nor rewound. */
 static struct Tracker {
-    size_t page_bytes, mapping_count, page_count, rounds;
+    size_t page_bytes, mapping_count, page_count;
+    size_t stepped_count;  /* the page_count before this step */
+    size_t crowded_rounds; /* since the other slots last served */
     unsigned used; /* a bit for each slot that holds a checkpoint */
-    bool crowded;  /* too many pages have been dirty for the other slots */
+    size_t room_bytes; /* that may be dirty while the other slots serve */
+    bool crowded;      /* more have been */
     uintptr_t live_stack;
     Mapping mappings[MOST_MAPPINGS];
     Page pages[MOST_DIRTY_BYTES / 4096];
     char signal_stack[1 << 16];
     char large_copies[1 + SLOTS - CHECKPOINTS][MOST_DIRTY_BYTES] __attribute__((aligned(4096)));
-    char small_copies[CHECKPOINTS - 1][FEW_BYTES];
+    char small_copies[CHECKPOINTS - 1][SMALL_SLOT_BYTES];
 } *tracker;
 
 static char *copy_of(int slot, size_t index) {
@@ -54,12 +60,11 @@ static char *copy_of(int slot, size_t index) {
     return copies + index * tracker->page_bytes;
 }
 
-static bool are_few(size_t pages) { return pages * tracker->page_bytes <= FEW_BYTES; }
 static uintptr_t page_of(uintptr_t address) { return address & ~(tracker->page_bytes - 1); }
 
 static void keep(Page page) {
     if ((tracker->page_count + 1) * tracker->page_bytes > MOST_DIRTY_BYTES) scout_end(MAP_CHANGED, 0);
-    if (!are_few(tracker->page_count + 1)) tracker->crowded = true;
+    if ((tracker->page_count + 1) * tracker->page_bytes > SMALL_SLOT_BYTES) tracker->crowded = true;
     for (int slot = 0; slot < SLOTS; slot++) /* it has not changed since any of them */
         if (!slot || (tracker->used >> slot & 1 && (slot < rewind_room() || slot >= CHECKPOINTS)))
             memcpy(copy_of(slot, tracker->page_count), (void *)page.start, tracker->page_bytes);
@@ -124,6 +129,7 @@ bool rewind_begin(const Scout *scout, void *live_stack) {
     if (tracker == MAP_FAILED) return false;
     OWN_CALL(SYS_madvise, tracker, sizeof *tracker, MADV_NOHUGEPAGE);
     tracker->page_bytes = (size_t)sysconf(_SC_PAGESIZE);
+    tracker->room_bytes = FEW_BYTES;
     tracker->live_stack = (uintptr_t)live_stack;
     stack_t stack = {.ss_sp = tracker->signal_stack, .ss_size = sizeof tracker->signal_stack};
     if (sigaltstack(&stack, NULL) || !catch_faults() || !each_mapping(note_mapping, NULL)) return false;
@@ -143,6 +149,13 @@ bool rewind_begin(const Scout *scout, void *live_stack) {
     return true;
 }
 
+void rewind_note_step(void) {
+    size_t new_bytes = (tracker->page_count - tracker->stepped_count) * tracker->page_bytes;
+    tracker->room_bytes = least(greatest(tracker->room_bytes, ROOM_STEPS * new_bytes), SMALL_SLOT_BYTES);
+    tracker->stepped_count = tracker->page_count;
+    if (tracker->page_count * tracker->page_bytes > tracker->room_bytes) tracker->crowded = true;
+}
+
 int rewind_room(void) { return tracker->crowded ? 1 : CHECKPOINTS; }
 
 void rewind_forget(int slot) { tracker->used &= ~(1u << slot); }
@@ -156,7 +169,8 @@ void rewind_checkpoint(int slot) {
 void rewind_promote(int slot) { memcpy(copy_of(0, 0), copy_of(slot, 0), tracker->page_count * tracker->page_bytes); }
 
 /* Protects again the pages that the last window left as they were. Otherwise a model that wanders
- * through a large state would end up copying all of it in every round. */
+ * through a large state would end up copying all of it in every round. If that makes room, the other slots
+ * serve again. So one that leaks a little in each step loses its checkpoints only for a round now and then. */
 static void sweep(void) {
     size_t kept = 0, size = tracker->page_bytes;
     for (size_t i = 0; i < tracker->page_count; i++) {
@@ -167,11 +181,12 @@ static void sweep(void) {
         if (kept < i) memcpy(copy_of(0, kept), copy_of(0, i), size);
         tracker->pages[kept++] = page;
     }
-    tracker->page_count = kept;
+    tracker->page_count = tracker->stepped_count = kept;
+    if (kept * size <= tracker->room_bytes / 4 * 3) tracker->crowded = false, tracker->crowded_rounds = 0;
 }
 
 void rewind_back(int slot) {
-    if (!slot && ++tracker->rounds % ROUNDS_BETWEEN_SWEEPS == 0 && !are_few(tracker->page_count)) sweep();
+    if (!slot && tracker->crowded && tracker->crowded_rounds++ % ROUNDS_BETWEEN_SWEEPS == 0) sweep();
     for (size_t i = 0; i < tracker->page_count; i++)
         memcpy((void *)tracker->pages[i].start, copy_of(slot, i), tracker->page_bytes);
 }

@@ -113,7 +113,10 @@ static bool take_step(const Scout *scout, Listener *listener, int64_t step) {
     if (listener->count) echo_adjust(listener, step, inputs);
     board->steps++;
     if (!loop_step(scout->loop, (const char *)inputs, NULL)) return false;
-    for (size_t i = 0; i < scout->signal_count; i++) scout->outputs[at + i] = scout->loop->reading[scout->signals[i]];
+    for (size_t i = 0; i < scout->signal_count; i++) {
+        int32_t cell = scout->signals[i];
+        scout->outputs[at + i] = cell < 0 ? scout->loop->unrounded[~cell] : scout->loop->reading[cell];
+    }
     if (listener->count) echo_listen(listener, step, scout->expected + at, scout->outputs + at);
     __atomic_store_n(&board->done, step, __ATOMIC_RELEASE); /* the row is whole, even if we hang next */
     return true;
@@ -143,6 +146,7 @@ static __attribute__((noinline)) void serve(Scout scout, Probe *probe) {
                 probe_consider(probe, &scout, &request);
             if ((board->failed = !take_step(&scout, &listener, done + 1))) break;
             done++;
+            if (scout.rewinds) rewind_note_step();
             if (probes) probe_note_step(probe, &scout, &request);
             if (time_after_step(&watch) >= request.deadline_s) break;
         }

@@ -45,7 +45,7 @@ typedef struct {
     bool rewinds;
     const Echo *echoes;
     char *models;
-    const int32_t *signals; /* the output cells that other groups of the loop read */
+    const int32_t *signals; /* the output cells that other groups of the loop read; as ~cell if one is wanted unrounded */
     const int32_t *pins;    /* the input cells that they give */
     Cell *inputs, *outputs, *expected;
 } Scout;
@@ -102,6 +102,7 @@ bool logs_answer(int call, const long argument[4], long *result); /* false if th
 /* rewind.c. The stack below `live_stack` belongs to the scout itself, and is never rewound. */
 enum { CHECKPOINTS = 8, BLOCK_START = CHECKPOINTS, BLOCK_END, SLOTS }; /* the last two slots serve a probe */
 bool rewind_begin(const Scout *, void *live_stack);
+void rewind_note_step(void);
 int rewind_room(void); /* slots below this keep a checkpoint; it can fall whenever a model runs */
 void rewind_checkpoint(int slot);
 void rewind_promote(int slot); /* its checkpoint becomes slot 0's too */

@@ -17,6 +17,8 @@
     X(CONTROL_FD, 900) X(SCRIPT_FD, 901) X(FOLDER_FD, 902) X(PROGRAM_FD, 903) X(ANSWER_AT, ANSWER_ADDRESS)               \
     /* The marks of a runner's environment variables; see runner/variables.py. */                                        \
     X(VARIABLE_READ, 1) X(VARIABLE_UNREAD, 2) X(VARIABLE_LEFT_OUT, 3)                                                    \
+    /* Where a mailbox lies in its progress file, and its size; see mailbox.h. */                                        \
+    X(MAILBOX_OFFSET, 4096) X(MAILBOX_BYTES, 32 << 10)                                                                   \
     /* An instance that meets one of TROUBLE_ERRORS ends by a signal, which counts from this one in their order. */      \
     X(FIRST_TROUBLE_SIGNAL, 48)
 
@@ -28,10 +30,16 @@
 #define SCRIPT_AT (1L << 36)
 #define COMMAND_AT (2L << 36)
 #define REPLY_AT (3L << 36)
-#define STACK_AT (4L << 36)
-#define ROW_AT (5L << 36)
-#define PROGRESS_AT (6L << 36)
-#define OWN_END (7L << 36)
+#define STACK_AT ((4L << 36) + (1 << 20))
+#define PROGRESS_AT (STACK_AT + (8 << 20) + (64 << 10)) /* each step uses these three, which so need only one page table */
+#define ROW_AT (PROGRESS_AT + (256 << 10))
+#define OWN_END (6L << 36)
+
+/* The kernel fills the highest gap below a base that it draws by lot, and that is always over 4 TiB. All from MAPPINGS_TOP up is
+ * kept full, so mappings have the same addresses on every host. Only a runner's own libraries and its loop's heap lie below STARTING_END; see
+ * plots.c. Both are far from the edges of page tables, which cost memory and cache misses. */
+#define MAPPINGS_TOP ((3L << 39) + (257 << 20))
+#define STARTING_END (MAPPINGS_TOP + (512 << 20))
 
 #define AS_ENUMERATOR(name, value) name = value,
 enum { SHARED_NUMBERS(AS_ENUMERATOR) };

@@ -5,10 +5,15 @@
  */
 #include "solver.h"
 
+#include "../../wire/native/decimals.h"
+
 enum { DEEPEST_LEVEL = 50, MOST_SUBSTEPS = 1000000, MOST_STATE_EVENTS = 10000 };
 
 /* After a state event, substeps start this many levels shorter, or a brief bounce could lie wholly within one. */
 enum { RESTART_LEVELS = 10, DEEPEST_RESTART = 40 };
+
+/* Down to this level, substeps are also shortened for what may be mere noise: tiny states, growth and near crossings. */
+enum { WARY_LEVEL = 20 };
 
 /* ROS34PW2, of Rang and Angermann (2005). It is L-stable, and of order 3 whatever stands in for the Jacobian.
  * The weights of its result, and of a second one of order 2, are B and B_ROUGH. */
@@ -27,37 +32,59 @@ typedef struct {
 
 static double length_of(const Solver *s, Span span) { return (span.to - span.from) * s->unit->step; }
 
-static void mix_stages(const Solver *s, const double *weights, int count, double *sums) {
-    EACH_STATE(i) sums[i] = 0;
-    for (int stage = 0; stage < count; stage++) EACH_STATE(i) sums[i] += weights[stage] * s->stages[stage][i];
+static inline __attribute__((always_inline)) double mixed(const Solver *s, const double *weights, int count, int i) {
+    double sum = 0;
+    for (int stage = 0; stage < count; stage++) sum += weights[stage] * s->stages[stage][i];
+    return sum;
+}
+
+/* It is inlined, so that the weights are constants. */
+static inline __attribute__((always_inline)) bool take_stage(Solver *s, int stage, double h, double end_time) {
+    const double *alphas = ALPHAS[stage], *gammas = GAMMAS[stage], *slopes = stage ? s->stages[stage] : s->slopes;
+    double *k = s->stages[stage], *point = s->next_states, *carried = s->scratch[0];
+    if (stage) {
+        EACH_STATE(i) point[i] = s->states[i] + mixed(s, alphas, stage, i);
+        if (!model_place(s, smaller(s->at.time + h * (alphas[0] + alphas[1] + alphas[2]), end_time), point)) return false;
+        if ((stage == 1 && !model_indicators(s, s->inner_indicators)) || !model_slopes(s, k)) return false;
+    }
+    if (is_gentle(s, h)) {
+        EACH_STATE(i) k[i] = h * slopes[i];
+        return true;
+    }
+    /* Solving for k + carried spares a product with the Jacobian. */
+    double time_weight = h * (GAMMA + gammas[0] + gammas[1] + gammas[2]);
+    EACH_STATE(i) carried[i] = mixed(s, gammas, stage, i) * (1 / GAMMA), k[i] = h * (slopes[i] + time_weight * s->time_slopes[i]) + carried[i];
+    sparse_solve(&s->jacobian, k);
+    EACH_STATE(i) k[i] -= carried[i];
+    return are_finite(s, k);
 }
 
 /* Fills `next_states`. False if the model refuses a point on the way. */
 static bool take_stages(Solver *s, double h, double end_time) {
-    double *point = s->next_states, *carried = s->scratch[0];
-    if (s->factored_for != h) sparse_factor(&s->jacobian, GAMMA * h), s->factored_for = h;
-    for (int stage = 0; stage < STAGES; stage++) {
-        const double *alphas = ALPHAS[stage], *gammas = GAMMAS[stage];
-        double *k = s->stages[stage], time = smaller(s->at.time + h * (alphas[0] + alphas[1] + alphas[2]), end_time);
-        double time_weight = h * (GAMMA + gammas[0] + gammas[1] + gammas[2]);
-        mix_stages(s, alphas, stage, point);
-        EACH_STATE(i) point[i] += s->states[i];
-        if (stage && !(model_place(s, time, point) && model_slopes(s, k))) return false;
-        /* Solving for k + carried spares a product with the Jacobian. */
-        mix_stages(s, gammas, stage, carried);
-        EACH_STATE(i) k[i] = h * ((stage ? k[i] : s->slopes[i]) + time_weight * s->time_slopes[i]) + (carried[i] /= GAMMA);
-        sparse_solve(&s->jacobian, k);
-        bool is_finite = true;
-        EACH_STATE(i) k[i] -= carried[i], is_finite &= isfinite(k[i]);
-        if (!is_finite) return false;
-    }
-    mix_stages(s, B, STAGES, point);
-    EACH_STATE(i) point[i] += s->states[i];
+    if (!is_gentle(s, h) && s->factored_for != h) sparse_factor(&s->jacobian, GAMMA * h), s->factored_for = h;
+    if (!(take_stage(s, 0, h, end_time) && take_stage(s, 1, h, end_time) && take_stage(s, 2, h, end_time) && take_stage(s, 3, h, end_time)))
+        return false;
+    EACH_STATE(i) s->next_states[i] = s->states[i] + mixed(s, B, STAGES, i);
     return true;
 }
 
 static bool evaluate_end(Solver *s, double time) {
     return model_place(s, time, s->next_states) && model_indicators(s, s->next_indicators) && model_slopes(s, s->next_slopes);
+}
+
+/* The method damps whatever is too fast for a substep, even a motion that grows. While that is smaller than the tolerance,
+ * a latch would so stay balanced for ever. A state may be in such a motion if it drives itself, or has a small pivot. */
+static bool may_grow(const Solver *s, int i) {
+    double inverse = sparse_inverse_pivot(&s->jacobian, i);
+    return s->unit->step * s->diagonal[i] > 1.0 / 16 || inverse < 0 || inverse > 1 + 1.0 / 1024;
+}
+
+static double allowed_error(const Solver *s, double h, int i) {
+    int level = s->at.level < WARY_LEVEL ? s->at.level : WARY_LEVEL;
+    double size = larger(size_above(s, i, 0x1p-10 / (1 << WARY_LEVEL) * (1 << level)), fabs(s->next_states[i]));
+    if (level == WARY_LEVEL || is_gentle(s, h) || !may_grow(s, i)) return s->tolerance * size;
+    double motion = fabs(s->stages[0][i]) + fabs(s->stages[STAGES - 1][i]);
+    return smaller(s->tolerance * size, larger(motion / 1024, 0x1p-44 * size));
 }
 
 /* The largest of the states' errors, in tolerances. As a rule, that is the difference of the two results.
@@ -68,7 +95,7 @@ static bool evaluate_end(Solver *s, double time) {
 static double estimate_error(Solver *s, double h, const double *defects) {
     double weights[STAGES], *plain = s->scratch[0], *damped = s->scratch[1], *unsettled = s->scratch[2], worst = 0;
     for (int stage = 0; stage < STAGES; stage++) weights[stage] = B[stage] - B_ROUGH[stage];
-    mix_stages(s, weights, STAGES, plain);
+    EACH_STATE(i) plain[i] = mixed(s, weights, STAGES, i);
     bool is_solved = false;
     EACH_STATE(i) {
         double error = fabs(plain[i]);
@@ -79,8 +106,19 @@ static double estimate_error(Solver *s, double h, const double *defects) {
             }
             error = fabs(damped[i]) + fabs(unsettled[i]);
         }
-        error /= s->tolerance * larger(size_of(s, i), fabs(s->next_states[i]));
+        error /= allowed_error(s, h, i);
         worst = larger(worst, isnan(error) ? INFINITY : error);
+    }
+    return worst;
+}
+
+/* Above 1 if an indicator with the same sign at both ends bends so much that it may have crossed zero twice between them. */
+static double bend_of_indicators(const Solver *s) {
+    double share = ALPHAS[1][0], worst = 0;
+    for (int i = 0; s->at.level < WARY_LEVEL && i < s->indicator_count; i++) {
+        double first = s->indicators[i], last = s->next_indicators[i];
+        double bend = (s->inner_indicators[i] - first - share * (last - first)) / (share * (1 - share));
+        if ((first > 0) == (last > 0)) worst = larger(2 * fabs(bend / (first + last)), worst); /* which drops a NaN */
     }
     return worst;
 }
@@ -88,10 +126,11 @@ static double estimate_error(Solver *s, double h, const double *defects) {
 /* Gives a substep's error, in tolerances. If that is at most 1, the model is left at its end. */
 static double try_span(Solver *s, Span span) {
     double h = length_of(s, span), *defects = s->defects;
-    s->was_refused = !((!s->state_count || take_stages(s, h, span.end_time)) && evaluate_end(s, span.end_time));
+    s->was_refused = !((!(s->state_count || s->indicator_count) || take_stages(s, h, span.end_time)) && evaluate_end(s, span.end_time));
     if (s->was_refused) return INFINITY;
     EACH_STATE(i) defects[i] = h * s->next_slopes[i] - s->stages[STAGES - 1][i];
-    double error = estimate_error(s, h, defects), doubt = error <= 1 ? jacobian_doubt(s, h, span.end_time, defects) : -1;
+    double error = larger(estimate_error(s, h, defects), bend_of_indicators(s));
+    double doubt = error <= 1 ? jacobian_doubt(s, h, span.end_time, defects) : -1;
     if (doubt == 0 && !evaluate_end(s, span.end_time)) return INFINITY;
     return larger(error, doubt);
 }
@@ -175,14 +214,15 @@ static void accept(Solver *s, double end_time) {
     s->at.time = end_time;
     memcpy(s->indicators, s->next_indicators, s->indicator_count * sizeof(double));
     EACH_STATE(i) {
-        s->least_sizes[i] = larger(s->least_sizes[i], smaller(fabs(s->states[i]), s->nominals[i]));
+        s->peaks[i] = larger(s->peaks[i], smaller(fabs(s->states[i]), s->nominals[i]));
         s->states[i] = s->next_states[i], s->slopes[i] = s->next_slopes[i];
     }
 }
 
 bool solver_step(Solver *s, double start) {
     if (!model_indicators(s, s->next_indicators)) return is_undefined(s);
-    if (has_crossed(s) && !model_event(s, false)) return false; /* the new inputs have done that */
+    if (!has_crossed(s)) memcpy(s->indicators, s->next_indicators, s->indicator_count * sizeof(double));
+    else if (!model_event(s, false)) return false; /* the new inputs have done that */
     bool has_slopes = false;
     Span span = {0};
     for (int substeps = 0, state_events = 0; !s->unit->ended; substeps++) {
@@ -204,21 +244,16 @@ bool solver_step(Solver *s, double start) {
 
 /* To `digits` decimal digits or one more, and never coarser than to a whole number. So a value that somebody typed, such
  * as a limit of 0.1, stays what it is. */
-static double rounded(double x, int digits) {
-    static const double TENS[] = {1e0,  1e1,  1e2,  1e3,  1e4,  1e5,  1e6,  1e7,  1e8,  1e9,  1e10, 1e11,
-                                  1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18, 1e19, 1e20, 1e21, 1e22}; /* all are exact */
-    uint64_t bits;
-    memcpy(&bits, &x, sizeof bits);
-    int binary_exponent = (int)(bits >> 52 & 0x7ff) - 1023;
+static int decimals_for(double x, int digits) {
+    int binary_exponent = (int)(bits_of_double(x) >> 52 & 0x7ff) - 1023;
     int decimals = digits - 1 - (binary_exponent * 1233 >> 12); /* 1233 / 4096 is log10(2) */
-    if (decimals >= (int)(sizeof TENS / sizeof *TENS)) return x;
-    double scale = TENS[decimals > 0 ? decimals : 0], scaled = x * scale;
-    return fabs(scaled) < 0x1p50 ? (double)(int64_t)(scaled + (x < 0 ? -0.5 : 0.5)) / scale : x;
+    return decimals < 0 ? 0 : decimals <= MOST_DECIMALS ? decimals : ALL_DECIMALS;
 }
 
-void solver_round(const Solver *s, const Batch *outputs, Cell *row) {
+void solver_round(const Solver *s, const Batch *outputs) {
     for (size_t i = 0; outputs->type == FLOAT64 && i < outputs->value_count; i++) {
-        Cell *cell = row + outputs->cells[i];
-        *cell = (FloatCell){.wide = rounded((FloatCell){*cell}.wide, s->digits)}.bits;
+        Cell *cell = s->loop->reading + outputs->cells[i];
+        double x = (FloatCell){*cell}.wide, unrounded = with_decimals(x, decimals_for(x, s->digits));
+        s->loop->unrounded[outputs->cells[i]] = bits_of_double(unrounded), *cell = bits_of_double(to_decimals(unrounded));
     }
 }

@@ -20,9 +20,9 @@ enum { STAGES = 4, MOST_STATES = 20000, MOST_INDICATORS = 1 << 20 };
 /* What one step leaves for the next, beside the first few vectors and the Jacobian. */
 typedef struct {
     double time;     /* of the states. It never goes back */
-    double strength; /* a bound on how fast the Jacobian lets any state move, for its size */
+    double strength; /* a bound on the rates of the Jacobian's motions */
     int64_t level;   /* a substep is the unit's step, halved so many times */
-    int64_t evaluations, refreshed_at, next_scan_at; /* counts of the model's evaluations */
+    int64_t evaluations, refreshed_at, probed_at, next_scan_at; /* counts of the model's evaluations */
     int64_t entry_count;                             /* of the Jacobian. 0 until it has been worked out */
     int64_t uses_directions, depends_on_time;
 } Progression;
@@ -40,11 +40,12 @@ typedef struct Solver {
 
     /* The vectors lie in one block, in this order. Saved states hold those before `next_indicators`. */
     double *indicators, *states, *nominals;
-    double *least_sizes; /* a smaller state's error is measured against this */
+    double *peaks;       /* each state's largest size so far, up to its nominal */
     double *nudges;      /* by which the Jacobian moved each state */
     double *diagonal;    /* of the Jacobian */
     double *response;    /* of the slopes to the probe, where the Jacobian was worked out */
-    double *next_indicators, *slopes, *next_states, *next_slopes, *time_slopes, *defects, *stages[STAGES], *scratch[3];
+    double *next_indicators, *inner_indicators; /* at a substep's end, and at its second stage */
+    double *slopes, *next_states, *next_slopes, *time_slopes, *defects, *stages[STAGES], *scratch[3];
 
     Sparse jacobian;
     double factored_for; /* the length of substep, or NaN */
@@ -55,8 +56,22 @@ typedef struct Solver {
 
 static inline double larger(double a, double b) { return a > b ? a : b; }
 static inline double smaller(double a, double b) { return a < b ? a : b; }
-static inline double size_of(const Solver *s, int i) { return larger(fabs(s->states[i]), s->least_sizes[i]); }
 static inline bool has_failed(const Solver *s) { return s->loop->failure.kind; }
+
+/* A substep that is so short needs no Jacobian, and the method is then an explicit one. */
+static inline bool is_gentle(const Solver *s, double h) { return h * s->at.strength <= 1.0 / 16; }
+
+/* A state may be far smaller than its nominal, as some exporters give 1 for each. But it counts as at least a share of it. */
+static inline double size_above(const Solver *s, int i, double share) {
+    return larger(larger(fabs(s->states[i]), s->peaks[i]), share * s->nominals[i]);
+}
+static inline double size_of(const Solver *s, int i) { return size_above(s, i, 0x1p-10); }
+
+static inline bool are_finite(const Solver *s, const double *values) {
+    bool all = true;
+    EACH_STATE(i) all &= isfinite(values[i]);
+    return all;
+}
 
 /* exchange.c. These give false if the model refuses the point, or a slope is not finite. That alone is no failure. */
 bool model_place(Solver *, double time, const double *states);

@@ -33,17 +33,18 @@ bool solver_is_too_large(Solver *s) {
 
 bool solver_make_room(Solver *s) {
     double **vectors[] = {
-        &s->indicators, &s->states, &s->nominals, &s->least_sizes, &s->nudges, &s->diagonal, &s->response,
-        &s->next_indicators, &s->slopes, &s->next_states, &s->next_slopes, &s->time_slopes, &s->defects,
+        &s->indicators, &s->states, &s->nominals, &s->peaks, &s->nudges, &s->diagonal, &s->response,
+        &s->next_indicators, &s->inner_indicators, &s->slopes, &s->next_states, &s->next_slopes, &s->time_slopes, &s->defects,
         s->stages, s->stages + 1, s->stages + 2, s->stages + 3, s->scratch, s->scratch + 1, s->scratch + 2,
     };
     size_t count = sizeof vectors / sizeof *vectors;
     if (s->state_count > MOST_STATES || s->indicator_count > MOST_INDICATORS) return solver_is_too_large(s);
-    double *room = calloc(count * s->state_count + 2 * s->indicator_count + 1, sizeof(double));
+    double *room = calloc(count * s->state_count + 3 * s->indicator_count + 1, sizeof(double));
     if (!room) return solver_is_too_large(s);
     for (size_t i = 0; i < count; i++) {
         *vectors[i] = room;
-        room += vectors[i] == &s->indicators || vectors[i] == &s->next_indicators ? s->indicator_count : s->state_count;
+        bool is_of_indicators = vectors[i] == &s->indicators || vectors[i] == &s->next_indicators || vectors[i] == &s->inner_indicators;
+        room += is_of_indicators ? s->indicator_count : s->state_count;
     }
     s->jacobian.size = s->state_count;
     return true;

@@ -131,7 +131,9 @@ void sparse_factor(Sparse *s, double shift) {
             int earlier = lu->rows[e];
             subtract(lu, s->diagonals[earlier] + 1, lu->starts[earlier + 1], column[earlier], column);
         }
-        ENTRIES(e, *lu, j) lu->values[e] = e > s->diagonals[j] ? column[lu->rows[e]] / column[j] : column[lu->rows[e]];
+        double inverse = 1 / column[j];
+        ENTRIES(e, *lu, j) lu->values[e] = e > s->diagonals[j] ? column[lu->rows[e]] * inverse : column[lu->rows[e]];
+        lu->values[s->diagonals[j]] = inverse;
     }
 }
 
@@ -143,7 +145,7 @@ void sparse_solve(const Sparse *s, double *b) {
     }
     for (int turn = s->size; turn--;) {
         int j = s->order[turn];
-        b[j] /= lu->values[s->diagonals[j]];
+        b[j] *= lu->values[s->diagonals[j]];
         subtract(lu, lu->starts[j], s->diagonals[j], b[j], b);
     }
 }

@@ -19,7 +19,7 @@ typedef struct {
     int colour_count, *colours; /* columns of one colour have no row in common */
     int *order;                 /* in which columns are eliminated, and in which the factors list their rows */
     Columns factors;
-    int *diagonals; /* each column's entry of the factors that has the pivot. U lies before it, and L after */
+    int *diagonals; /* each column's entry of the factors that has the pivot's inverse. U lies before it, and L after */
     double *work;
 } Sparse;
 
@@ -30,6 +30,7 @@ bool columns_reserve(Columns *, int size, long entries); /* it keeps those that 
 bool sparse_analyse(Sparse *);
 
 void sparse_factor(Sparse *, double shift);
+static inline double sparse_inverse_pivot(const Sparse *s, int column) { return s->factors.values[s->diagonals[column]]; }
 void sparse_solve(const Sparse *, double *b);
 void columns_free(Columns *);
 void sparse_free(Sparse *);

@@ -3,7 +3,6 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <float.h>
-#include <malloc.h>
 #include <math.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -56,11 +55,14 @@ void unit_enter(Loop *loop, Unit *unit) {
     running = (Running){loop, unit};
     loop->progress->calls++;
     loop->progress->unit_index = loop->first_index + unit->index;
-    place_enter(unit->place, loop->phase == STEPPING);
     if (any_has_logged) gravest.status = OK, gravest.text[0] = 0;
-    unit->outer_random_state = setstate(unit->random_state);
-    unit->outer_float_modes = float_modes();
-    if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->own.float_modes);
+    if (!unit->ignores_place) {
+        place_enter(unit->place, loop->phase == STEPPING);
+        unit->outer_random_state = setstate(unit->random_state);
+    }
+    uint64_t outer = float_modes();
+    if (unit->own.float_modes != outer) set_float_modes(unit->own.float_modes);
+    unit->outer_float_modes = outer & ~FLOAT_FLAGS;
     timing_begin(loop, unit);
     errno = unit->error_number;
 }
@@ -69,8 +71,9 @@ void unit_leave(Loop *loop, Unit *unit) {
     unit->error_number = errno;
     timing_end(loop, unit);
     unit->own.float_modes = float_modes();
-    if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->outer_float_modes);
-    unit->random_state = setstate(unit->outer_random_state);
+    /* Its flags may stay: nothing else reads them, and changing one stalls the CPU for longer than a small model's step. */
+    if ((unit->own.float_modes & ~FLOAT_FLAGS) != unit->outer_float_modes) set_float_modes(unit->outer_float_modes);
+    if (!unit->ignores_place) unit->random_state = setstate(unit->outer_random_state);
     running.unit = NULL;
     own_names_follow_up();
     loop->progress->unit_index = -1;
@@ -142,31 +145,16 @@ void *unit_function(Loop *loop, Unit *unit, const char *name) {
 
 bool unit_call(Loop *loop, Unit *unit, const char *name) { return CALL(name, (void *)); }
 
-/* For a unit that has its process's heap. It uses up the gaps, which differ from process to process, so the objects that the
- * model makes next lie in new pages, and in the same order everywhere. Some models add up their objects in that order. */
 static void fill_heaps_gaps(void) {
-    if (running.unit->memory.heap) return;
-    int models_errno = errno;
-    enum { LARGE = 64 << 10, CACHED = 1032, STEP = 16 }; /* glibc keeps a list of gaps for each size up to CACHED */
-    char *volatile taken = malloc(256 << 10); /* glibc then maps only larger objects apart, as it does after Python's start */
-    free(taken);
-#pragma GCC diagnostic ignored "-Wdeprecated-declarations" /* mallinfo2 needs glibc 2.33 */
-    struct mallinfo heap = mallinfo();
-    char *unused_from = (char *)sbrk(0) - heap.keepcost;
-    long most_bytes = heap.fordblks + (1L << 20); /* should these objects come from another heap, as a thread's do */
-    for (size_t size = LARGE; size > STEP; size = size > 2 * CACHED ? size / 2 : size > CACHED ? CACHED : size - STEP) {
-        do taken = malloc(size);
-        while (taken && taken < unused_from && (most_bytes -= size) > 0);
-        free(realloc(taken, size + 2 * CACHED)); /* or it would be a new gap */
-    }
-    malloc_trim(0), taken = malloc(getpagesize()); /* the rest of the last page is used too */
-    errno = models_errno;
+    if (!running.unit->memory.heap) fill_libcs_gaps();
 }
 
 static bool load(Loop *loop, Unit *unit, const void *path) {
     brought_check(path);
     fill_heaps_gaps();
+    if (unit->memory.stack_top) plot_admit_library(unit->memory.plot);
     unit->library = loader_load(path);
+    if (unit->memory.stack_top) plots_close();
     if (!unit->library) return unit_fail(loop, unit, "load", "%s", MODELS(dlerror)());
     return unit->solver || (unit->do_step = unit_function(loop, unit, "DoStep"));
 }
@@ -383,7 +371,7 @@ void unit_close(Loop *loop, Unit *unit) {
     bool failed = loop->failure.kind && loop->failure.unit_index == unit->index;
     if (!unit->library || (failed && loop->failure.fatal)) return; /* after Fatal no call is legal */
     unit_enter(loop, unit);
-    setstate((char *)unit->own.random_state); /* a state that the model gave is about to be freed */
+    if (!unit->ignores_place) setstate((char *)unit->own.random_state); /* a state that the model gave is about to be freed */
     if (unit->instance) {
         Status (FMI *terminate)(void *) = unit_function(loop, unit, "Terminate");
         void (FMI *release)(void *) = unit_function(loop, unit, "FreeInstance");

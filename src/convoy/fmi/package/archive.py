@@ -15,6 +15,7 @@ MOST_FILES = 100_000
 MOST_DESCRIPTION_BYTES = 256 << 20
 _UTF8_FLAG = 1 << 11
 _ENTRY = b"PK\x03\x04"  # each begins so
+_OFFSET_FIELD = 42  # where a record of the ZIP's directory has its entry's offset
 
 
 def extract(file: BinaryIO, folder: Path) -> None:
@@ -43,11 +44,19 @@ def _opened(file: BinaryIO) -> Iterator[zipfile.ZipFile]:
         with zipfile.ZipFile(file) as archive:
             # zipfile reads from the end, and passes over whatever comes before the ZIP that it finds there.
             file.seek(0)
-            if file.read(len(_ENTRY)) == _ENTRY and all(each.header_offset for each in archive.infolist()):
+            if file.read(len(_ENTRY)) == _ENTRY and not _counts_from_start(file, archive):
                 raise zipfile.BadZipFile("it breaks off after a ZIP inside it")
             yield archive
     except (zipfile.BadZipFile, zlib.error, lzma.LZMAError, EOFError, RuntimeError) as error:
         raise ValueError(f"it is not a readable ZIP archive ({error}); export or copy it again") from error
+
+
+def _counts_from_start(file: BinaryIO, archive: zipfile.ZipFile) -> bool:
+    """Whether the ZIP's own offsets count from the file's first byte, as those of an inner ZIP do not."""
+    if not (entries := archive.infolist()) or not all(each.header_offset for each in entries):
+        return bool(entries)
+    file.seek(archive.start_dir + _OFFSET_FIELD)
+    return int.from_bytes(file.read(4), "little") == entries[0].header_offset
 
 
 def _name(entry: zipfile.ZipInfo) -> PurePosixPath:

@@ -4,6 +4,7 @@ import re
 from pathlib import Path
 
 from convoy.fmi.package import elf
+from convoy.fmi.package.checksums import MODE
 
 ALLOCATOR = re.compile(rb"(m|c|re|v|pv|aligned_)alloc|(posix_)?memalign|free|reallocarray|malloc_usable_size")
 # An allocator may define these too, on its own blocks. In any other library they stay its own.
@@ -16,7 +17,7 @@ def set_apart(library: Path) -> None:
     for symbol in elf.definitions(content):
         if symbol.is_unique:
             elf.weaken(edited, symbol)
-    library.write_bytes(edited)
+    _replace(library, edited)
 
 
 def is_own_library(file: Path) -> bool:
@@ -34,4 +35,11 @@ def drop_allocator(library: Path) -> None:
         if ALLOCATOR.fullmatch(symbol.name) or ALLOCATING.fullmatch(symbol.name):
             elf.undefine(edited, symbol)
     if edited != content:
-        library.write_bytes(edited)
+        _replace(library, edited)
+
+
+def _replace(library: Path, content: bytearray) -> None:
+    """By a new file, as other instances may share the old one."""
+    library.unlink()
+    library.write_bytes(content)
+    library.chmod(MODE)

@@ -76,6 +76,7 @@ class Access(Struct, frozen=True, omit_defaults=True):
     images: bool = True  # it lives in a runner if it is contained
     date_days: int = DATE_DAYS  # how old a date a new run may show it
     absent: tuple[str, ...] = ()  # servers that they may look for in vain, as sandbox/calls.py names them
+    locals: tuple[str, ...] = ()  # the inner variables that runs may read
 
     @property
     def reaches_out(self) -> bool:
@@ -111,6 +112,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     is_pure: bool = False  # so far as its probe showed. Its runner is then watched
     needs_tool: bool = False
     own_process: str | None = None  # why no other unit may be in the process of one of its units
+    ignores_place: bool = False  # so no step need give it its own folders and generators; see sharing.py
     may_read_clock: bool = False  # by its code. Only in a runner is that clock the run's
     is_known_open: bool = False  # `convoy reference` has probed it, and a host would give it no runner
     uses_events: bool = False
@@ -118,8 +120,10 @@ class Model(Struct, frozen=True, omit_defaults=True):
     version: str = ""
     description: str = ""
     tool: str = ""  # the exporter
+    is_large: bool = False  # as in an Interface
     own_solver: bool = True
     exchange: Exchange | None = None  # unless its library lacks model exchange
+    locals: tuple[Variable, ...] = ()  # those of `access.locals` that can be read. See `describe.with_access`
 
     @property
     def major_version(self) -> int:

@@ -73,7 +73,8 @@ def check(folder: Path, binary: Path) -> None:
     """The FMU is unpacked in `folder`. Raises ValueError, which says what to change."""
     folder, binary = folder.resolve(), binary.resolve()
     order = [binary, *(Path(binary.parent, path).resolve() for path in listed(trace(binary)))]
-    paths = dict.fromkeys([*order, *filter(_is_library, sorted(folder.rglob("*")))])
+    brought = (each for each in folder.rglob("*") if not each.name.startswith(".convoy-"))
+    paths = dict.fromkeys([*order, *filter(_is_library, sorted(brought))])
     libraries = [_Library(path, folder) for path in paths if not _GLIBC.fullmatch(path.name)]
     for library in libraries:
         for name, doubt in _doubts(library, libraries, order):

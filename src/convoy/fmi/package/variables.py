@@ -43,7 +43,17 @@ def convert(source: Declared, description: Description, text_bytes: int) -> Vari
         sized_by=sized_by if any(sized_by) else (),
         tunable=source.causality == "parameter" and source.get("variability") == "tunable",
         local=source.causality == "local",
+        nominal=_nominal(source) if kind == "Float64" and source.causality == "output" else None,
     )
+
+
+def _nominal(source: Declared) -> float | None:
+    """One that is no positive number counts as none, as no call of the model needs it."""
+    try:
+        nominal = abs(float(source.get("nominal") or 0))
+    except ValueError:
+        return None
+    return nominal if 0 < nominal < math.inf else None
 
 
 def _start(source: Declared, shape: tuple[int, ...]) -> Value:

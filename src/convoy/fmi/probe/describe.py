@@ -10,16 +10,18 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.fmi.package import archive, binary, checksums, exchange, variables
+from convoy.fmi.package.cell_layout import TEXT_TYPES
 from convoy.fmi.package.description import Declared, Description
-from convoy.fmi.package.model import Binary, Exchange, Model
+from convoy.fmi.package.model import Access, Binary, Exchange, Model
 from convoy.fmi.probe import clocks
 from convoy.fmi.sandbox import sharing
 from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.scenario.model import measures
-from convoy.scenario.model.interface import BaseUnit, Clock, Timing, Variable
+from convoy.scenario.model.interface import LARGE_STATES, BaseUnit, Clock, Timing, Variable
 from convoy.scenario.resolve.timing import clock_steps, clocks_step_s
 
 _PUBLIC = ("input", "output", "parameter", "structuralParameter")
+_DERIVATIVES = "ModelStructure/Derivatives/Unknown | ModelStructure/ContinuousStateDerivative"  # FMI 2 | 3
 _SECOND = tuple(int(dimension == "s") for dimension in measures.DIMENSIONS)
 
 
@@ -38,11 +40,30 @@ def unpack(fmu: Path, folder: Path, text_bytes: int = 256, wine: bool = False) -
             archive.extract(file, folder)
         model = _describe(fmu.stem, sha256, folder, text_bytes, wine)
         model = replace(model, stock=checksums.take_stock(folder, fmu, model.binary.path))
-        return replace(model, own_process=sharing.obstacle(model), may_read_clock=clocks.may_be_read(model))
+        model = replace(model, own_process=sharing.obstacle(model), may_read_clock=clocks.may_be_read(model))
+        return replace(model, ignores_place=not model.own_process and sharing.ignores_place(model))
     except (ValueError, OSError) as error:
         shutil.rmtree(folder)
         problem = f"cannot unpack it: {error.strerror or error}" if isinstance(error, OSError) else error
         raise Refused(f"{fmu}: {problem}") from error
+
+
+def with_access(model: Model, access: Access) -> Model:
+    """Also finds the local variables that `access` names, if they are numbers of a fixed size.
+
+    Only those are described, as an exporter may list a hundred thousand.
+    """
+    found, references, wanted = dict[str, Variable](), dict(model.references), set(access.locals)
+    if wanted := wanted - {each.name for each in (*model.inputs, *model.outputs)}:
+        description = Description(Path(model.folder, "modelDescription.xml"))
+        for source in (each for each in description.variables if each.name in wanted):
+            if source.causality != "local" or source.type in ("Clock", *TEXT_TYPES) or source.get("clocks"):
+                continue
+            with suppress(ValueError):  # `convoy host check` names it
+                if not (variable := variables.convert(source, description, 0)).sized_by:
+                    references[source.name] = source.reference
+                    found[source.name] = replace(variable, start=None, local=False, display_units=())
+    return replace(model, access=access, locals=tuple(found.values()), references=references)
 
 
 def _describe(name: str, sha256: str, folder: Path, text_bytes: int, wine: bool) -> Model:
@@ -105,6 +126,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int, wine: bool)
         version=root.get("version", ""),
         description=root.get("description", ""),
         tool=root.get("generationTool", ""),
+        is_large=len(root.xpath(_DERIVATIVES)) >= LARGE_STATES,
         own_solver=own_solver,
         exchange=_exchange(description, library, (*tunable, *changing)),
     )

@@ -270,7 +270,7 @@ class _Trials:
         (saving,) = self._run(model, Pass(steps, save_at=(50,), scouts=True))
         if expected and not ((problem := _difference(expected, saving)) and model.may_read_clock):
             return saving, problem
-        return saving, saving.problem or _difference(saving, *self._run(model, Pass(steps), shift=1))
+        return saving, saving.problem or _difference(saving, *self._run(model, Pass(steps)))
 
     def lasting(self, first: dict[str, int], second: dict[str, int]) -> dict[str, int]:
         """Of two lives' outputs, those that every probe would find, on any day. They go into its platform."""
@@ -291,8 +291,8 @@ class _Trials:
         """The passes, one after another, each in a new process and outside a runner."""
         return self._processes.run(replace(self._task(self._model), must_watch=must_watch), passes)
 
-    def _run(self, model: Model, one: Pass, age_s: int = 0, shift: int = 0) -> list[Outcome]:
-        return self._processes.run(replace(self._task(model), date=self._date - age_s, shift=shift), [one])
+    def _run(self, model: Model, one: Pass, age_s: int = 0) -> list[Outcome]:
+        return self._processes.run(replace(self._task(model), date=self._date - age_s), [one])
 
     def _task(self, model: Model) -> Task:
         return Task(model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)

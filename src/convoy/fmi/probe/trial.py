@@ -11,7 +11,6 @@ import resource
 import shutil
 import time
 import zlib
-from functools import partial
 from pathlib import Path
 from statistics import median_low
 
@@ -76,8 +75,7 @@ class Task(Struct):
     stop_step: int = 0  # if it is told a stop time
     late: bool = False  # its inputs are set before it is read, and start at 1 in place of 0
     must_watch: bool = False  # see `confine`
-    date: int | None = None  # these two are for a runner: see ContainedGroup
-    shift: int = 0
+    date: int | None = None  # for a runner
 
 
 class Outcome(Struct):
@@ -177,7 +175,7 @@ class _Life:
         spec = GroupSpec(task.step_s, (unit,), input_cells, sum(v.cells for v in model.outputs))
         self._resident_before, self._mapped_before = _resident_bytes(), symbols.mapped()
         care = Care(task.stop_step, (0,) * bool(task.stop_step), (0,) * task.late, date=task.date)
-        make = partial(ContainedGroup, shift=task.shift) if model.is_contained else Group
+        make = ContainedGroup if model.is_contained else Group
         self._group = group = make(spec, [model], work_dir, progress_fd, care)
         group.read()
         group.set(self._input_row(0))

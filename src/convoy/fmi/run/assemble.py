@@ -30,6 +30,7 @@ def assemble(
     """The group's loop, with every unit in initialisation mode."""
     if [unit.sha256 for unit in spec.units] != [model.sha256 for model in models]:
         raise ValueError("its units do not match the models given")
+    models = [sized_variables.with_locals(m, u.locals) for u, m in zip(spec.units, models, strict=True)]
     pairs = [
         (u, sized_variables.fitted(m.with_solver(u.solver), u.parameters, u.may_end, u.text_cells))
         for u, m in zip(spec.units, models, strict=True)
@@ -51,6 +52,7 @@ def _fill(loop: Loop, members: list[Member], home: Home, step_s: float, care: Ca
     for index, member in enumerate(members):
         for feed, placed in zip(member.unit.feeds, member.fed(), strict=True):
             _add_feed(loop, index, member, feed, placed)
+    set_events(loop, members)
     for index, member in enumerate(members):
         unit, model = member.unit, member.model
         if index:
@@ -75,6 +77,7 @@ def feeds_alone(spec: GroupSpec, model: Model, home: Home) -> tuple[Loop, list[P
     loop, member = Loop(home, spec.input_cells, 0, 0, staged_cells), Member(unit, model, inputs, [], [])
     for feed, placed in zip(unit.feeds, member.fed(), strict=True):
         _add_feed(loop, 0, member, feed, placed)
+    set_events(loop, [member])
     loop.initialise()
     DeferredInit(loop, [member], ())  # for the elements that nothing feeds
     loop.start()
@@ -122,7 +125,7 @@ def _not_kept(unit: UnitSpec, model: Model) -> list[Variable]:
 
 
 def _connected(unit: UnitSpec, model: Model) -> list[Variable]:
-    whole = [feed.variable for feed in unit.feeds if not feed.index]
+    whole = [feed.variable for feed in unit.feeds if not feed.index and feed.term <= 1]
     in_parts = dict.fromkeys(feed.variable for feed in unit.feeds if feed.index)
     inputs = _named(sized_variables.inlets(model), [*whole, *in_parts], "input")
     seen: dict[tuple[str, int], str] = {}
@@ -171,25 +174,40 @@ def _output_batches(model: Model, kept: list[Placed], others: list[Placed]) -> l
 def _add_feed(loop: Loop, index: int, member: Member, feed: Feed, placed: Placed) -> None:
     (variable, cell), model = placed, member.model
     kind = cell_layout.TYPES.index(cell_layout.call_type(model, variable))
-    value_cells, is_float = variable.cells // max(math.prod(variable.shape), 1), variable.type in FLOATS
-    converts = (
-        feed.conversion or feed.resolution or feed.average or feed.cell_type or (is_float and feed.overrides)
-    )
     factor, offset = feed.conversion or (1.0, 0.0)
     pairs = b"".join((number % 2**64).to_bytes(8, "little") for pair in feed.map for number in pair)
-    start = (
-        cell_layout.encode(model, variable, variable.start, value_cells) if feed.cell == UNCONNECTED else b""
-    )
+    start = b""
+    if feed.cell == UNCONNECTED:
+        start = cell_layout.encode(model, variable, variable.start, _value_cells(variable))
     loop.add_feed(
         index, feed.inside, 0 if start and not feed.inside else feed.cell, cell, variable.cells,
         feed.delay_steps, feed.sample_steps, member.unit.stride, feed.average,
-        kind, bool(converts), form_of(feed.cell_type or variable.type),
-        bool(feed.conversion), factor, offset, feed.resolution or 0.0, pairs, start,
+        kind, _converts(feed, variable), form_of(feed.cell_type or variable.type),
+        bool(feed.conversion), factor, offset, feed.resolution or 0.0, pairs, start, feed.term > 1,
     )  # fmt: skip
-    for each in reversed(feed.overrides):
-        scalar = replace(variable, shape=(), type="Float64" if is_float else variable.type)
-        value = cell_layout.encode(model, scalar, each.value, value_cells)
-        loop.add_override(each.first_row, each.end_row, each.element * value_cells, each.adds, value)
+
+
+def _value_cells(variable: Variable) -> int:
+    return variable.cells // max(math.prod(variable.shape), 1)
+
+
+def _converts(feed: Feed, variable: Variable) -> bool:
+    changes = feed.conversion, feed.resolution, feed.average, feed.cell_type, feed.term
+    return any(changes) or bool(variable.type in FLOATS and feed.overrides)
+
+
+def set_events(loop: Loop, members: list[Member], replaces: bool = False) -> None:
+    """Gives the loop's feeds their overrides. It `replaces` those that a restored loop has brought along."""
+    fed = (
+        (m.model, feed, each) for m in members for feed, (each, _) in zip(m.unit.feeds, m.fed(), strict=True)
+    )
+    for number, (model, feed, variable) in enumerate(fed):
+        if replaces:
+            loop.drop_overrides(number, _converts(feed, variable))
+        for each in reversed(feed.overrides):
+            scalar = replace(variable, shape=(), type="Float64" if variable.type in FLOATS else variable.type)
+            value = cell_layout.encode(model, scalar, each.value, cells := _value_cells(variable))
+            loop.add_override(number, each.first_row, each.end_row, each.element * cells, each.adds, value)
 
 
 def _instantiate(loop: Loop, unit: UnitSpec, model: Model, home: Home, pace: Pace) -> None:
@@ -209,6 +227,7 @@ def _instantiate(loop: Loop, unit: UnitSpec, model: Model, home: Home, pace: Pac
         model.guid, resources, model.exchange.states if unit.solver and model.exchange else b"",
         model.uses_events, pace,
         has_own_stack=not model.own_process, has_own_heap=not (model.own_process or model.binary.allocators),
+        ignores_place=model.ignores_place,
     )  # fmt: skip
 
 

@@ -69,9 +69,12 @@ class DeferredInit:
         lacking = {False: set(gaps.unread), True: set(self.unread)}
         held = []
         for index, member in enumerate(self._members):
-            for feed, placed in zip(member.unit.feeds, member.fed(), strict=True):
-                held.append(feed.cell in lacking[feed.inside])
-                if held[-1]:
+            own: list[bool] = []
+            for terms in member.unit.inputs():  # a sum needs all of them
+                own += [any(feed.cell in lacking[feed.inside] for feed in terms)] * len(terms)
+            held += own
+            for is_held, placed in zip(own, member.fed(), strict=True):
+                if is_held:
                     self._preset(member, placed, is_output=False)
             for placed in member.kept if index in gaps.asleep else ():
                 self._preset(member, placed, is_output=True)

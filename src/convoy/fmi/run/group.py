@@ -1,4 +1,4 @@
-"""Steps one group's units, exactly as the contract's loop would with each in a process of its own."""
+"""Steps one group's units, exactly as the loop in docs/scenarios.md would, each in its own process."""
 
 import math
 from array import array
@@ -22,6 +22,7 @@ from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care, Gaps
 from convoy.text import listed
+from convoy.wire.formats.trails import Trail
 
 
 class ModelError(ConvoyError):
@@ -52,6 +53,7 @@ class Group:
 
     has_images = False  # so what `restore` gives may be wrong
     input_sum = 0  # its caller's note of the inputs so far, which an image keeps
+    trail: Trail = ()  # likewise, of the hosts so far. Any saved state keeps it
 
     def __init__(
         self,
@@ -180,11 +182,19 @@ class Group:
         """
         if count < 1 or self.failure:
             return Answer()
+        signals = array("i", range(self._spec.output_cells)).tobytes()
+        return self.scout_window(Window(self._first_rows(inputs, count), count, timeout_s, signals), insist)
+
+    def scout_window(self, window: Window, insist: bool = True) -> Answer:
+        """The same, for any window."""
         if insist:
             self._scouts.end_rest()
-        signals = array("i", range(self._spec.output_cells)).tobytes()
-        self._scouts.begin(Window(self._first_rows(inputs, count), count, timeout_s, signals))
+        self._scouts.begin(window)
         return self._scouts.answer(wait=True) or Answer()
+
+    def let_scouts_give_way(self, gives_way: bool) -> None:
+        """To all other processes. Legal when no answer is outstanding."""
+        self._scouts.give_way(gives_way)
 
     def end_scout(self) -> None:
         """Frees the process that `scout` keeps between calls. A later call starts another."""
@@ -197,7 +207,7 @@ class Group:
     def save(self, path: Path) -> int:
         """Gives the file's size in bytes. It disturbs no unit, even if it raises state.Unsaved or OSError."""
         with self._naming_failures():
-            state.save(self._loop, self._spec, self._in_python, path)
+            state.save(self._loop, self._spec, self._in_python, self.trail, path)
         return path.stat().st_size
 
     def restore(self, path: Path) -> None:
@@ -207,7 +217,7 @@ class Group:
         """
         self._scouts.drop()
         with self._naming_failures():
-            state.restore(self._loop, self._spec, path)
+            self.trail = state.restore(self._loop, self._spec, path)
 
     def close(self) -> None:
         """Terminates, frees and unloads the units. A model may block here."""

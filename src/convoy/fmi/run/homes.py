@@ -94,16 +94,27 @@ class InRunner:
     progress_address = script.PROGRESS_AT
 
     def __init__(
-        self, work_dir: Path, progress_fd: int, is_watched: bool, is_bare: bool, date: int | None
+        self,
+        work_dir: Path,
+        progress_fd: int,
+        is_watched: bool,
+        is_bare: bool,
+        date: int | None,
+        first_index: int,
+        line: int,
+        traps_cpuid: bool,
     ) -> None:
         """A bare one has no runner until it is restored. An image has all that commands would have made."""
         self._work_dir = work_dir
         self._progress_fd = progress_fd
         self._date = date
+        self._first_index = first_index  # a folder is named by its unit's place in the whole group
         self._checksums = Checksums()
+        self._line, self._traps_cpuid = line, traps_cpuid
         self._models: list[Model] = []
+        self._circles: list[str] = []
         self._folder = self._new_folder()
-        self.runner = None if is_bare else ready.start(self._folder, is_watched)
+        self.runner = None if is_bare else ready.start(self._folder, is_watched, traps_cpuid)
 
     @property
     def pid(self) -> int:
@@ -119,12 +130,19 @@ class InRunner:
             progress.sign(self._progress_fd, self.runner.pid)
         return self.runner.ask(command, *fds)
 
+    def attend(self, bell_fd: int, command: bytes) -> bytes:
+        assert self.runner
+        progress.sign(self._progress_fd, self.runner.pid)
+        return self.runner.attend(command, bell_fd, lambda: progress.disturb_mailbox(self._progress_fd))
+
     def unit_files(self, model: Model) -> UnitFiles:
+        # Lines share nothing that could be damaged, and ld.so would load one file only once.
+        self._circles.append(f"{self._line}-{sum(each.folder == model.folder for each in self._models)}")
         self._models.append(model)
         if self.runner:
             self._brief(self.runner)
-        name = f"unit-{len(self._models)}"
-        own = isolate.lay_out_unit(model, self._folder / name, has_company=len(self._models) > 1)
+        name = f"unit-{self._first_index + len(self._models)}"
+        own = isolate.lay_out_unit(model, self._folder / name, len(self._models) > 1, self._circles[-1])
         for file in model.stock.files:
             path, known = f"{name}/fmu/{file.path}", (file.size_bytes, file.checksum)
             found = os.stat(f"{self._folder}/{path}")
@@ -160,7 +178,7 @@ class InRunner:
     def restore(self, path: Path, contents: image.Contents) -> None:
         """Another runner takes this one's place."""
         old, folder = self.runner, self._new_folder() if self.runner else self._folder
-        self.runner = image.restore(path, contents, self._folder, self._checksums, folder)
+        self.runner = image.restore(path, contents, self._folder, self._checksums, folder, self._traps_cpuid)
         self._folder = folder
         self._brief(self.runner)
         if old:
@@ -172,5 +190,7 @@ class InRunner:
             return
         is_untouched = self.pid and not self.runner.purity.problem
         self.runner.close()
-        for number, model in enumerate(self._models if is_untouched else (), 1):
-            instance_files.leave(model, self._folder / f"unit-{number}")
+        for at, model in enumerate(self._models if is_untouched else ()):
+            instance_files.leave(
+                model, self._folder / f"unit-{self._first_index + at + 1}", self._circles[at]
+            )

@@ -21,7 +21,7 @@ def guarded_inputs(unit: UnitSpec, model: Model) -> list[str]:
 
 def of(unit: UnitSpec, model: Model) -> tuple[list[str], Access | None]:
     """If this changes, it must be rebuilt. A model that may share a process can reach nothing in any case."""
-    reach = replace(model.access, images=True, date_days=0) if model.own_process else None
+    reach = replace(model.access, images=True, date_days=0, locals=()) if model.own_process else None
     return guarded_inputs(unit, model), reach
 
 

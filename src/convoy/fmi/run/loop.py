@@ -5,9 +5,9 @@ A size or offset that is out of range raises ValueError.
 
 import math
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 from convoy.fmi import _native
 from convoy.fmi.package.cell_layout import Batch
@@ -27,6 +27,15 @@ class Failure(Exception):
 
 
 _ERRORS = (None, Failure, ValueError, RuntimeError, OSError)
+
+
+class Attended(NamedTuple):
+    """The steps that a runner has taken from its mailbox. See runner/attend.c."""
+
+    inputs: bytes  # with those of a step that failed
+    outputs: bytes
+    steps: int
+    told_steps: int  # whose rows it left in the mailbox. That is all, or all but the last
 
 
 class Process(Protocol):
@@ -78,9 +87,9 @@ def _reply(data: bytes) -> list[Any]:
     return values
 
 
-def shift_addresses(runner: Process, shift: int) -> None:
-    """Legal before it has a loop."""
-    _reply(runner.ask(_encode(("shift", shift)), False))
+def move_loop(runner: Process) -> None:
+    """Its loop's own arrays get other addresses, but not its units. Legal before it has a loop."""
+    _reply(runner.ask(_encode(("move",)), False))
 
 
 def set_date(runner: Process, date: int, step_s: float) -> None:
@@ -164,11 +173,12 @@ class Loop:
         pace: Pace,
         has_own_stack: bool,
         has_own_heap: bool,
+        ignores_place: bool = False,
     ) -> None:
         """`exchange` is empty if it has its own solver, and otherwise `Exchange.states`."""
         own = has_own_stack, has_own_heap  # see native/own_memory.c
         named = folder, library, prefix, version, name, token, resources
-        self.ask("add_unit", *own, *named, exchange, uses_events, *pace)
+        self.ask("add_unit", *own, ignores_place, *named, exchange, uses_events, *pace)
 
     def set_rhythm(self, unit: int, stride: int, row_step: float, clocks: bytes) -> None:
         """It takes one step in `stride`, each `row_step` long. See native/loop.h for the clocks."""
@@ -184,9 +194,17 @@ class Loop:
         """In the order in which native/assemble.c takes them."""
         self.ask("add_feed", *fields)
 
-    def add_override(self, first_row: int, end_row: int, cell: int, adds: bool, value: bytes) -> None:
-        """To the last feed. It applies before those that were added earlier."""
-        self.ask("add_override", first_row, end_row, cell, adds, value)
+    def set_last_step(self, step: int) -> None:
+        self.ask("set_last_step", step)
+
+    def drop_overrides(self, feed: int, converts: bool) -> None:
+        self.ask("drop_overrides", feed, converts)
+
+    def add_override(
+        self, feed: int, first_row: int, end_row: int, cell: int, adds: bool, value: bytes
+    ) -> None:
+        """It applies before those that were added earlier."""
+        self.ask("add_override", feed, first_row, end_row, cell, adds, value)
 
     def assign(self, unit: int, batch: Batch, row: bytes, repeats: bool) -> None:
         """A unit may refuse an assignment that `repeats` one which it has taken."""
@@ -236,13 +254,24 @@ class Loop:
             rows, done, *warned = _reply(reply)
         else:
             rows, done, *warned = self.ask("advance", inputs, count, budget_s)
-        while warned:
-            unit, first_step, bits, *warned = warned
-            self.warned[unit] = int.from_bytes(bits, "little") << (first_step - self.step - 1)
+        self._note_warned(warned)
         if done < count or 0 < self._likely_steps < 2 * done:
             self._likely_steps = 2 * done
         self.step += done
         return done, rows
+
+    def attend(self, ask: Callable[[bytes], bytes], most_steps: int) -> Attended:
+        """Only a runner can. `warned` is then about all these steps."""
+        inputs, outputs, count, told_count, *warned = _reply(ask(_encode(("attend", most_steps))))
+        self.warned = {}
+        self._note_warned(warned)
+        self.step += count
+        return Attended(inputs, outputs, count, told_count)
+
+    def _note_warned(self, warned: list[Any]) -> None:
+        while warned:
+            unit, first_step, bits, *warned = warned
+            self.warned[unit] = int.from_bytes(bits, "little") << (first_step - self.step - 1)
 
     def warning_texts(self) -> list[tuple[int, int, str]]:
         """Those that it has not given yet, each after its unit's index and its step."""

@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from convoy.fmi._native import MAILBOX_OFFSET
 from convoy.fmi.runner.process import memory_file
 
 _LAYOUT = struct.Struct("<qqq")
@@ -69,6 +70,11 @@ def noting_full_disk(fd: int) -> Iterator[None]:
         if fd >= 0 and error.errno in (errno.ENOSPC, errno.EDQUOT):
             os.pwrite(fd, b"\1", _DISK_FULL_AT)
         raise
+
+
+def disturb_mailbox(fd: int) -> None:
+    """Its runner is to leave after the present step, and keep that step's row. See native/mailbox.h."""
+    os.pwrite(fd, b"\1", MAILBOX_OFFSET)
 
 
 def met_full_disk(fd: int) -> bool:

@@ -11,7 +11,8 @@ from typing import NamedTuple
 
 from convoy.fmi._native import Line
 
-LONGEST_WAIT_S = 30.0  # for a scout that gets no core
+LONGEST_WAIT_S = 30.0  # for a scout that gets no core...
+PATIENCE_TIMES = 10  # ...and so many times its window's patience
 _ANY_CHILD = 0x40000000  # __WALL: a plain wait overlooks a child that sends no signal as it ends
 
 
@@ -24,7 +25,8 @@ class Ending(enum.IntEnum):
     MAP_CHANGED = 3
     NOT_SEALED = 4
     VANISHED = 5  # killed, or it exited, or it had blocked the signal that would have told why
-    HUNG = 6
+    HUNG = 6  # it was late, for whatever reason
+    STUCK = 7  # one step of its model outlasted the window's patience
 
 
 class Window(NamedTuple):
@@ -40,6 +42,7 @@ class Window(NamedTuple):
     probe_blocks: int = 1
     echoes: bytes = b""
     expected: bytes = b""  # with echoes: the signals that the master expects, after the proven steps
+    patience_s: float = 0.0  # for the step that it is in when its time is up
 
 
 class ScoutProcess(Line):
@@ -51,21 +54,31 @@ class ScoutProcess(Line):
         poll.register(self.fd, select.POLLIN)
         poll.poll(1000 * max(self.due_s - time.monotonic(), 0.0))
 
-    def has_hung(self) -> bool:
-        """A scout that waits for a core has not, and replacing it would only take more CPU."""
+    def overdue(self) -> Ending:
+        """Why it must be ended, if at all. One that waits for a core is kept, as another would wait too."""
         if (now_s := time.monotonic()) < self.due_s:
-            return False
-        left_s = self.window.timeout_s - self.cpu_s
-        if left_s <= 0 or now_s > self.began_s + LONGEST_WAIT_S or not self.is_kept_waiting():
-            return True
-        self.due_s = now_s + left_s
-        return False
+            return Ending.NONE
+        timeout_s, patience_s, state = self.window.timeout_s, self.window.patience_s, self.state()
+        is_asleep = state == "S" and patience_s > 0
+        left_s = timeout_s + patience_s - (now_s - self.began_s if is_asleep else self.cpu_s)
+        if left_s <= 0 and patience_s:
+            return Ending.STUCK
+        has_starved = now_s > self.began_s + LONGEST_WAIT_S + PATIENCE_TIMES * patience_s
+        if left_s <= 0 or has_starved or not (is_asleep or state in ("R", "D")):
+            return Ending.HUNG
+        self.due_s = now_s + min(left_s, timeout_s)
+        return Ending.NONE
 
-    def is_kept_waiting(self) -> bool:
-        """Whether it has a core or waits for one, or for one of the kernel's locks."""
+    def state(self) -> str:
+        """R: it has a core or waits for one. D: it waits for one of the kernel's locks. S: it sleeps."""
         with suppress(OSError):
-            return Path(f"/proc/{self.pid}/stat").read_bytes().rpartition(b")")[2].split()[0] in (b"R", b"D")
-        return False
+            return Path(f"/proc/{self.pid}/stat").read_bytes().rpartition(b")")[2].split()[0].decode()
+        return ""
+
+    def give_way(self) -> None:
+        """Any other process that wakes then takes its core at once."""
+        with suppress(ProcessLookupError, PermissionError):
+            os.sched_setscheduler(self.pid, os.SCHED_IDLE, os.sched_param(0))
 
     def kill(self) -> None:
         with suppress(ProcessLookupError):

@@ -9,13 +9,14 @@ For each window there are three ways to go on:
 
 import os
 import time
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from convoy.fmi.run.loop import Loop
 from convoy.fmi.run.scout_process import Ending, ScoutProcess, Window
 from convoy.scenario.model.interface import CELL_BYTES, USES_THE_SYSTEM
 
-RING_STEPS, RING_BYTES = 8192, 4 << 20  # a ring is the smaller of these, unless its window needs more
+# A ring is the smaller of these, unless its window needs more. A coupled run's may reach back a whole span.
+RING_STEPS, RING_BYTES = 12_288, 4 << 20
 STRIKES = 3
 REWINDERS = 3  # so many scouts in a row may soon fail to rewind, and then all are plain forks
 REWINDS_THAT_PAY = 8  # for the cost of setting a scout up to rewind
@@ -36,7 +37,7 @@ class Answer(NamedTuple):
     models: bytes = b""
     cpu_s: float = 0.0
     steps: int = 0  # that it took: none for rows that it kept, and two where it probed
-    failed: bool = False  # a model failed, crashed or hung after those
+    failed: bool | Literal["lost", "hung"] = False  # after those, as in a Scouted
 
 
 def thread_ids(pid: int | str = "self") -> set[str]:
@@ -59,6 +60,7 @@ class Scouts:
         self._failed_rewinders = 0  # that ended soon after their fork, in a row
         self._strikes = 0  # in a row
         self._next_fork_s = 0.0
+        self._gives_way = False
 
     @property
     def awaited(self) -> tuple[int, float] | None:
@@ -90,8 +92,8 @@ class Scouts:
         else:
             window = process.window
             while (fields := process.answer()) is None:
-                if process.has_hung():
-                    process.ending = Ending.HUNG
+                if ending := process.overdue():
+                    process.ending = ending
                 elif wait:
                     process.wait()
                 else:
@@ -101,14 +103,23 @@ class Scouts:
                 self._judge(process, answer.count > window.exact_count)
             if process.ending:
                 self.drop()
-                answer = answer._replace(failed=answer.failed and not _rewinding_failed(process))
+                answer = answer._replace(failed=answer.failed and _failure(process))
                 if _rewinding_failed(process) and self._loop.step == process.start_step:
                     self._fork(window, may_rewind=False)
                     return self.answer(wait)
         if self._forking_s or self._dying:
             answer = answer._replace(cpu_s=answer.cpu_s + self._forking_s + self._reap(wait=False))
             self._forking_s = 0.0
+            self.give_way(self._gives_way)  # no sooner, as a scout that is being set up holds shared locks
         return answer
+
+    def give_way(self, gives_way: bool) -> None:
+        """A process cannot take back its priority, so that needs a new scout."""
+        if self._gives_way and not gives_way:
+            self.drop()
+        self._gives_way = gives_way
+        if gives_way and self.process:
+            self.process.give_way()
 
     def end_rest(self) -> None:
         """The next window forks a scout, however long the last fork was kept waiting."""
@@ -179,6 +190,13 @@ class Scouts:
         reaped = [(process, process.reap(wait)) for process in self._dying]
         self._dying = [process for process, cpu_s in reaped if cpu_s is None]
         return sum(cpu_s or 0.0 for _, cpu_s in reaped)
+
+
+def _failure(process: ScoutProcess) -> bool | Literal["lost", "hung"]:
+    """Of a scout that has ended. Only a crash is surely its model's own doing."""
+    if process.ending == Ending.STUCK:
+        return "hung"
+    return process.ending == Ending.CRASHED or (not _rewinding_failed(process) and "lost")
 
 
 def _rewinding_failed(process: ScoutProcess) -> bool:

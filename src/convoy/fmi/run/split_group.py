@@ -24,6 +24,7 @@ from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, UnitSpec
 from convoy.scenario.model.schedule import Schedule
 from convoy.scenario.model.widening import form_of
 from convoy.scenario.semantics.initialisation import Care, Gaps
+from convoy.wire.formats.trails import Trail
 
 _STEP = struct.Struct("<q")
 _FORMS = "<d", "<f4x", "<q"
@@ -50,6 +51,7 @@ class _Part(NamedTuple):
 
 def _solo(unit: UnitSpec, model: Model, step_s: float) -> tuple[GroupSpec, list[_Tap]]:
     """All its feeds come from outside, already delayed, sampled and averaged. It does the rest itself."""
+    model = sized_variables.with_locals(model, unit.locals)
     model = sized_variables.fitted(model, unit.parameters, unit.may_end)
     inputs, kept = {variable.name: variable for variable in sized_variables.inlets(model)}, set(unit.outputs)
     feeds, taps, input_cells = [], [], 0
@@ -88,6 +90,7 @@ class SplitGroup:
     ) -> None:
         self.failure: ModelError | None = None
         self.step = self.input_sum = 0
+        self.trail: Trail = ()
         self.warned: dict[int, int] = {}
         self.has_images = all(model.is_contained for model in models)
         self._spec = spec
@@ -167,6 +170,9 @@ class SplitGroup:
     def scouted(self) -> Answer:
         return Answer()
 
+    def let_scouts_give_way(self, gives_way: bool) -> None:
+        pass
+
     def end_scout(self) -> None:
         pass
 
@@ -181,11 +187,11 @@ class SplitGroup:
                 parts.append(file.read_bytes())
             finally:
                 file.unlink(missing_ok=True)
-        state.save_parts(self._spec, parts, path)
+        state.save_parts(self._spec, parts, self.trail, path)
         return path.stat().st_size
 
     def restore(self, path: Path) -> None:
-        own, *parts = state.load_parts(self._spec, 1 + len(self._parts), path)
+        (own, *parts), self.trail = state.load_parts(self._spec, 1 + len(self._parts), path)
         (step,) = _STEP.unpack_from(own)
         if len(own) != _STEP.size + min(step + 1, self._depth) * self._row_bytes:
             raise Refused(f"{path}: the saved state is damaged")

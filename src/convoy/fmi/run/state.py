@@ -6,6 +6,7 @@ import struct
 import sys
 import zlib
 from collections.abc import Sequence
+from io import BufferedReader
 from pathlib import Path
 from typing import BinaryIO
 
@@ -14,10 +15,12 @@ import msgspec
 from convoy.errors import ConvoyError, Refused
 from convoy.fmi.run.loop import Loop
 from convoy.scenario.model.plan import GroupSpec
+from convoy.wire.formats.trails import Trail
 
 _MAGIC = b"convoy-state-2\0\0"
 _MAGIC_OF_PARTS = b"convoy-parts-1\0\0"
 _PART = struct.Struct("<QI4x")  # size, CRC-32
+_decode_trail = msgspec.msgpack.Decoder(Trail).decode
 
 _RandomState = tuple[int, tuple[int, ...], float | None]
 _Generators = list[tuple[bytes, _RandomState | None]]  # each unit's drand48, and its Python `random`
@@ -27,7 +30,7 @@ class Unsaved(ConvoyError):
     """A unit did not give its state. The message may quote its log, so it is for the model's owner alone."""
 
 
-def save(loop: Loop, spec: GroupSpec, in_python: bool, path: Path) -> None:
+def save(loop: Loop, spec: GroupSpec, in_python: bool, trail: Trail, path: Path) -> None:
     """A unit that runs `in_python` is alone in its process, so the `random` module is its own."""
     random = sys.modules.get("random") if in_python else None
     generators = [(loop.get_random48(at), random and random.getstate()) for at in range(len(spec.units))]
@@ -42,15 +45,17 @@ def save(loop: Loop, spec: GroupSpec, in_python: bool, path: Path) -> None:
                 raise Unsaved(f"{unit.name} gave no state at step {loop.step}: {error}") from None
         _write(file, msgspec.msgpack.encode(generators))
         _write(file, msgspec.msgpack.encode([loop.ask("get_errno", at)[0] for at in range(len(spec.units))]))
+        _write(file, msgspec.msgpack.encode(trail))
 
 
-def restore(loop: Loop, spec: GroupSpec, path: Path) -> None:
+def restore(loop: Loop, spec: GroupSpec, path: Path) -> Trail:
     """Checks the whole file before any model sees a byte of it."""
     with path.open("rb") as file:
         _read_header(file, path, spec, _MAGIC)
         own, *units = (_read(file, path) for _ in range(1 + len(spec.units)))
         generators = msgspec.msgpack.decode(_read(file, path), type=_Generators)
         errnos = msgspec.msgpack.decode(_read(file, path), type=list[int]) if file.peek(1) else []  # if older
+        trail = _read_trail(file, path)
     if len(own) != len(loop.get_state()):
         raise Refused(f"{path}: this state was saved by a release that kept less of it")
     for index, state in enumerate(units):
@@ -62,20 +67,26 @@ def restore(loop: Loop, spec: GroupSpec, path: Path) -> None:
             importlib.import_module("random").setstate(random)
     for index, number in enumerate(errnos):
         loop.ask("set_errno", index, number)
+    return trail
 
 
-def save_parts(spec: GroupSpec, parts: Sequence[bytes], path: Path) -> None:
+def save_parts(spec: GroupSpec, parts: Sequence[bytes], trail: Trail, path: Path) -> None:
     """For a group whose units each save their own state."""
     with path.open("wb") as file:
         file.write(_MAGIC_OF_PARTS)
-        for part in identity(spec), *parts:
+        for part in identity(spec), *parts, msgspec.msgpack.encode(trail):
             _write(file, part)
 
 
-def load_parts(spec: GroupSpec, count: int, path: Path) -> list[bytes]:
+def load_parts(spec: GroupSpec, count: int, path: Path) -> tuple[list[bytes], Trail]:
     with path.open("rb") as file:
         _read_header(file, path, spec, _MAGIC_OF_PARTS)
-        return [_read(file, path) for _ in range(count)]
+        return [_read(file, path) for _ in range(count)], _read_trail(file, path)
+
+
+def _read_trail(file: BufferedReader, path: Path) -> Trail:
+    """Files of 0.6.0 end before it."""
+    return _decode_trail(_read(file, path)) if file.peek(1) else ()
 
 
 def _read_header(file: BinaryIO, path: Path, spec: GroupSpec, magic: bytes) -> None:

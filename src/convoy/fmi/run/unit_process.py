@@ -42,7 +42,7 @@ class UnitProcesses:
     def __init__(self, is_driven: bool = False) -> None:
         """One that `is_driven` has only a thread of this process, and all its groups are contained."""
         self._is_driven = is_driven
-        self.is_bare, self.shift = False, 0  # see ContainedGroup
+        self.is_bare, self.line = False, 0  # see ContainedGroup
         self._forked: dict[int, Remote] = {}
         self._contained: list[ContainedGroup] = []
         self.under_wine: list[int] = []  # the pids of those runners
@@ -79,7 +79,7 @@ class UnitProcesses:
         index: int = 0,
     ) -> ContainedGroup:
         """A group in a runner. Its units show from `index` on."""
-        group = ContainedGroup(spec, models, folder, progress_fd, care, index, self.is_bare, self.shift)
+        group = ContainedGroup(spec, models, folder, progress_fd, care, index, self.is_bare, self.line)
         self._contained.append(group)
         return group
 

@@ -94,6 +94,8 @@ class FileNumbers:
                 self._by_inode.pop(os.stat(path).st_ino, None)
 
     def save(self) -> SavedNumbers:
+        if not self.last:
+            return SavedNumbers()
         numbers = ((path, self.known(os.stat(self._root + path).st_ino)) for path in self._paths())
         return SavedNumbers(self.last, {path: number for path, number in numbers if number})
 

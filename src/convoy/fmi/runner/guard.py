@@ -83,6 +83,16 @@ def identity_here(pid: int, is_watched: bool) -> Identity:
     return Identity(pid, os.getuid(), os.getgid(), uname, SavedNumbers(), was_watched=is_watched)
 
 
+def _stat(path: str) -> os.stat_result | None:
+    """None if the runner's own call would fail as well."""
+    try:
+        return os.stat(path)
+    except OSError as error:
+        if error.errno in trouble.ERRORS:
+            raise
+        return None
+
+
 def _filter() -> bytes:
     allow, notify, low = bpf.give(bpf.ALLOW), bpf.give(bpf.NOTIFY), bpf.LOW_HALVES
     rules = [
@@ -202,15 +212,18 @@ class Guard:
                 self._check_rights(*((a, b) if name == "access" else (b, c)))
             case "fchmod":
                 self._require_within(f"fd/{fd}")
+                self._require_unshared(f"/proc/{self._caller}/fd/{fd}")
+            case "chmod" | "fchmodat":
+                self._require_unshared(self._require_own(a if name == "chmod" else b))
             case "creat":
                 self._open(a, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
             case "truncate":
                 self._require_unmapped(self._require_own(a))
             case "mkdir" | "mkdirat":
                 self.numbers.expect(self._require_own(a if name == "mkdir" else b))
-            case "unlink" | "rmdir" | "chmod" | "chdir":
+            case "unlink" | "rmdir" | "chdir":
                 self._require_own(a)
-            case "unlinkat" | "fchmodat":
+            case "unlinkat":
                 self._require_own(b)
             case "rename":
                 self._require_own(a)
@@ -341,11 +354,17 @@ class Guard:
             raise Uncontained(f"it changes, lists or enters {path}")
         return path
 
+    def _require_unshared(self, path: str) -> None:
+        """Other instances would see the change; see sandbox/instance_files.py."""
+        if (found := _stat(path)) and stat.S_ISREG(found.st_mode) and found.st_nlink > 1:
+            raise Uncontained(f"it changes {os.path.realpath(path)}, which is its library")
+
     def _require_unmapped(self, path: str) -> None:
         """Its scouts would see the change, even once they had gone back to a step before it."""
         with open(f"/proc/{self._pid}/maps", "rb", buffering=0) as maps:
             if b" %s\n" % os.fsencode(os.path.normpath(path)) in maps.readall():
                 raise Uncontained(f"it writes {path}, which it has mapped")
+        self._require_unshared(path)
 
     def _check_rights(self, address: int, rights: int) -> None:
         """The host would say yes of much that a confined instance cannot write."""
@@ -401,11 +420,7 @@ class Guard:
 
     def _describe(self, path: str, address: int) -> int | None:
         """With no number that differs on another host. ld.so tells libraries apart by their inodes."""
-        try:
-            found = os.stat(path)
-        except OSError as error:
-            if error.errno in trouble.ERRORS:
-                raise
+        if not (found := _stat(path)):
             return None
         name = os.readlink(path) if path.startswith(f"/proc/{self._caller}/") else os.path.realpath(path)
         if not self.purity.problem and path in (f"/proc/{self._pid}/fd/1", f"/proc/{self._pid}/fd/2"):
@@ -421,7 +436,8 @@ class Guard:
         if found.st_uid == os.geteuid():
             owner = self._identity.user, self._identity.group
         sizes = found.st_size, script.PAGE_BYTES, -(-found.st_size // 512)
-        answer = _STAT.pack(1, inode, found.st_nlink, found.st_mode, *owner, found.st_rdev, *sizes, *times)
+        links = min(found.st_nlink, 1) if stat.S_ISREG(found.st_mode) else found.st_nlink
+        answer = _STAT.pack(1, inode, links, found.st_mode, *owner, found.st_rdev, *sizes, *times)
         return 0 if self._write(address, answer) else None
 
     def _list(self, fd: int, address: int, room_bytes: int) -> int | None:

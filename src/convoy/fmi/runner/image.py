@@ -11,12 +11,14 @@ import signal
 import stat
 import struct
 from collections.abc import Callable, Iterator
-from functools import cache
+from functools import cache, lru_cache
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import xxhash
 from msgspec import Struct
+from msgspec.structs import replace
 
 from convoy.errors import ConvoyError, Refused
 from convoy.fmi.runner import continuity, faults, guard, own_folder, purity, script, variables
@@ -24,16 +26,19 @@ from convoy.fmi.runner.own_folder import Checksums, Entry, Span, Writer
 from convoy.fmi.runner.process import PROGRAM, Runner
 from convoy.fmi.runner.script import FIRST_FREE_FD, PAGE_BYTES, Script
 
+BLANK = "convoy-blank"  # the name of a file in memory; see ready.py
 _MAGIC = b"convoy-image-4\0\0"
 _TRAILER = struct.Struct("<QQ")
 _KERNEL = struct.Struct("qq2q8s24s")  # then each signal's action; see tell_kernel_state in runner.c
 _THREAD_HEAD_BYTES = 1024  # of glibc's `struct pthread`, whose `tid` lies at 720
 _HAS_HUGE_PAGES = os.path.isdir("/sys/kernel/mm/transparent_hugepage")
 _HUGE_PAGE_BYTES, _MADV_NOHUGEPAGE = 2 << 20, 15
-_MOST_RUN_PAGES = 4096
+_PRIVATE_RUN = re.compile(b"\1\1{0,4095}")  # of pages. A literal first byte makes the search far quicker
+_KNOWN_MAPPINGS = 1024  # runners have most of theirs in common
 _READ_BYTES = 64 << 10  # so that they stay in the CPU's cache, and malloc maps no fresh pages
 _OF_THE_HOST = Checksums()  # one for all runners, as each has libc
 _DELETED = " (deleted)"
+_ZEROS = bytes(PAGE_BYTES)
 # By the top byte of a page's entry in `pagemap`: it is present or swapped, and is not its file's own page.
 _IS_PRIVATE = bytes(bool(top & 0xC0) and not top & 0x20 for top in range(256))
 # Those of /proc/cpuinfo's flags by which programs pick their code.
@@ -83,6 +88,7 @@ class Contents(Struct):
     umask: int
     folder: list[Entry]
     deleted: list[Entry]  # but still open. They have names only during a restore
+    memory_sum: int | None = None  # of a pure runner
 
 
 def is_image(path: Path) -> bool:
@@ -99,32 +105,39 @@ def _instructions() -> frozenset[str]:
 
 def write(runner: Runner, checksums: Checksums, note: bytes, path: Path, stays_here: bool = False) -> None:
     """The runner notices nothing. One that `stays_here` has all its variables. Raises NoImage and OSError."""
-    process = Path(f"/proc/{runner.pid}")
+    process, pure = f"/proc/{runner.pid}", None if runner.purity.problem else _MemorySum()
     with path.open("wb") as file:
         out = Writer(file)
         out.add(_MAGIC)
         out.fill_page()
         kernel = runner.ask(b"")
         texts = b"" if stays_here else variables.without_unread(_first_texts(process))
-        regions = list(_regions(runner, process, lambda at, data: out.add(_with_texts(data, at, texts))))
-        numbers = sorted(map(int, os.listdir(process / "fd")))
+
+        def add(address: int, data: bytes) -> Span:
+            if pure:
+                pure.add(address, data)
+            return out.add(_with_texts(data, address, texts))
+
+        regions = list(_regions(runner, process, add))
+        numbers = sorted(map(int, os.listdir(f"{process}/fd")))
         deleted: dict[int, Entry] = {}  # by inode
         descriptors = list(_descriptors(runner, process, numbers, deleted, out))
-        files = {each.file for each in regions} | {each.file for each in descriptors}
+        mapped = _hosts_checksums({each.file for each in regions})
         contents = Contents(
             note,
             _instructions(),
-            _hosts_checksums(files),
+            mapped | _hosts_checksums({each.file for each in descriptors}),
             runner.entry,
             runner.identity,
             kernel,
             regions,
             descriptors,
             [number for number in range(FIRST_FREE_FD) if number not in numbers],
-            _name(runner, os.readlink(process / "cwd")),
-            int((process / "status").read_text().partition("Umask:")[2].split()[0], 8),
+            _name(runner, os.readlink(f"{process}/cwd")),
+            int(Path(process, "status").read_text().partition("Umask:")[2].split()[0], 8),
             own_folder.pack_folder(runner.folder, checksums, out),
             list(deleted.values()),
+            pure.finish(mapped) if pure else None,
         )
         encoded = msgspec.msgpack.encode(contents)
         out.add(bytes(-(file.tell() + len(encoded) + _TRAILER.size) % PAGE_BYTES))  # others may follow it
@@ -133,8 +146,8 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path, stays_h
         file.write(out.checksum.intdigest().to_bytes(8, "little"))
 
 
-def _first_texts(process: Path) -> bytes:
-    with open(process / "mem", "rb", 0) as memory:
+def _first_texts(process: str) -> bytes:
+    with open(f"{process}/mem", "rb", 0) as memory:
         size = int.from_bytes(_read(memory.fileno(), 8, script.TEXTS_END), "little")
         return _read(memory.fileno(), size, script.TEXTS_END - size)
 
@@ -151,19 +164,28 @@ def _hosts_checksums(files: set[str | None]) -> dict[str, int]:
     return {name: _OF_THE_HOST.of(_on_this_host(name)) for name in sorted(hosts)}
 
 
-def memory_sum(runner: Runner) -> int:
-    """Of all that a pure runner can read. Pages of zeros count as absent. Raises NoImage and OSError."""
-    checksum, zeros = xxhash.xxh3_64(seed=purity.this_host()), bytes(PAGE_BYTES)
+class _MemorySum:
+    """Of all that a pure runner can read. Pages of zeros count as absent."""
 
-    def add(address: int, data: bytes) -> Span:
+    def __init__(self) -> None:
+        self._checksum = xxhash.xxh3_64(seed=purity.this_host())
+
+    def add(self, address: int, data: bytes) -> Span:
         for at in range(0, len(data), PAGE_BYTES):
-            if (page := data[at : at + PAGE_BYTES]) != zeros:
-                checksum.update((address + at).to_bytes(8) + page)
+            if (page := data[at : at + PAGE_BYTES]) != _ZEROS:
+                self._checksum.update((address + at).to_bytes(8) + page)
         return 0, len(data)
 
-    files = {each.file for each in _regions(runner, Path(f"/proc/{runner.pid}"), add)}
-    checksum.update(msgspec.msgpack.encode(_hosts_checksums(files)))
-    return checksum.intdigest()
+    def finish(self, mapped_files: dict[str, int]) -> int:
+        self._checksum.update(msgspec.msgpack.encode(mapped_files))
+        return self._checksum.intdigest()
+
+
+def memory_sum(runner: Runner) -> int:
+    """As `Contents` has it. Raises NoImage and OSError."""
+    pure = _MemorySum()
+    files = {each.file for each in _regions(runner, f"/proc/{runner.pid}", pure.add)}
+    return pure.finish(_hosts_checksums(files))
 
 
 def thread_id_address(runner: Runner, contents: Contents) -> int:
@@ -199,41 +221,68 @@ def _read(memory_fd: int, size: int, address: int) -> bytes:
     return data
 
 
-def _regions(runner: Runner, process: Path, add: Callable[[int, bytes], Span]) -> Iterator[Region]:
+class _Mapping(NamedTuple):
+    """A line of /proc/PID/maps."""
+
+    start: int
+    end: int
+    protection: int
+    path: str | None
+    offset: int
+    is_whole: bool = False  # an image holds all its pages
+
+
+@lru_cache(maxsize=_KNOWN_MAPPINGS)
+def _mapping(line: bytes) -> _Mapping | None:
+    """None unless an image holds it."""
+    span, rights, offset, _, inode, *path = os.fsdecode(line).split(maxsplit=5)
+    start, end = (int(each, 16) for each in span.split("-"))
+    end = min(end, script.MAPPINGS_TOP) if rights == "---p" else end
+    if start >= end or not script.is_models(start):
+        return None
+    protection = sum(1 << bit for bit in range(3) if rights[bit] != "-")
+    if path == [f"/memfd:{BLANK}{_DELETED}"]:  # no other host has that
+        return _Mapping(start, end, protection, None, int(offset, 16), is_whole=True)
+    return _Mapping(start, end, protection, None if inode == "0" else path[0], int(offset, 16))
+
+
+def _private_pages(page_map_fd: int, start: int, end: int) -> bytes:
+    """A byte for each page, which is 1 if an image must hold it."""
+    entries = os.pread(page_map_fd, (end - start) // PAGE_BYTES * 8, start // PAGE_BYTES * 8)
+    if len(entries) * PAGE_BYTES != (end - start) * 8:
+        raise NoImage("its map of pages is too large to read")
+    return entries[7::8].translate(_IS_PRIVATE)
+
+
+def _regions(runner: Runner, process: str, add: Callable[[int, bytes], Span]) -> Iterator[Region]:
     """`add` gets their private pages, with their addresses."""
-    with open(process / "mem", "rb", 0) as memory, open(process / "pagemap", "rb", 0) as page_map:
-        for line in os.fsdecode((process / "maps").read_bytes()).split("\n")[:-1]:
-            span, rights, offset, _, inode, *path = line.split(maxsplit=5)
-            start, end = (int(each, 16) for each in span.split("-"))
-            end = min(end, script.MAPPINGS_TOP) if rights == "---p" else end
-            if start >= end or not script.is_models(start):
-                continue
-            entries = os.pread(page_map.fileno(), (end - start) // PAGE_BYTES * 8, start // PAGE_BYTES * 8)
-            if len(entries) * PAGE_BYTES != (end - start) * 8:
-                raise NoImage("its map of pages is too large to read")
-            pages = []
-            for run in re.finditer(b"\1{1,%d}" % _MOST_RUN_PAGES, entries[7::8].translate(_IS_PRIVATE)):
-                at, size = start + run.start() * PAGE_BYTES, len(run[0]) * PAGE_BYTES
+    with open(f"{process}/maps", "rb", 0) as maps:
+        mappings = list(filter(None, map(_mapping, maps.readall().split(b"\n")[:-1])))
+    names = {path: path and _name(runner, path) for path in {each.path for each in mappings}}
+    with open(f"{process}/mem", "rb", 0) as memory, open(f"{process}/pagemap", "rb", 0) as page_map:
+        for start, end, protection, path, offset, is_whole in mappings:
+            private, pages = _private_pages(page_map.fileno(), start, end), []
+            for run in _PRIVATE_RUN.finditer(b"\1" * len(private) if is_whole else private):
+                at, stop = start + run.start() * PAGE_BYTES, start + run.end() * PAGE_BYTES
                 offsets = [
-                    add(first, _read(memory.fileno(), min(_READ_BYTES, at + size - first), first))[0]
-                    for first in range(at, at + size, _READ_BYTES)
+                    add(first, _read(memory.fileno(), min(_READ_BYTES, stop - first), first))[0]
+                    for first in range(at, stop, _READ_BYTES)
                 ]
-                pages.append((at, (offsets[0], size)))
-            protection = sum(1 << bit for bit in range(3) if rights[bit] != "-")
-            file = None if inode == "0" else _name(runner, path[0])
-            yield Region(start, end, protection, file, int(offset, 16), pages)
+                pages.append((at, (offsets[0], stop - at)))
+            yield Region(start, end, protection, names[path], offset, pages)
 
 
 def _descriptors(
-    runner: Runner, process: Path, numbers: list[int], deleted: dict[int, Entry], out: Writer
+    runner: Runner, process: str, numbers: list[int], deleted: dict[int, Entry], out: Writer
 ) -> Iterator[Descriptor]:
     for number in numbers:
-        link = process / f"fd/{number}"
-        path, found = link.readlink(), link.stat()
-        is_inherited = number in runner.inherited and os.path.samestat(found, runner.inherited[number])
-        if is_inherited or script.CONTROL_FD <= number <= script.PROGRAM_FD:
+        if script.CONTROL_FD <= number <= script.PROGRAM_FD:
             continue
-        _, position, _, flags, *_ = (process / f"fdinfo/{number}").read_text().split()
+        found = os.stat(link := f"{process}/fd/{number}")
+        if number in runner.inherited and os.path.samestat(found, runner.inherited[number]):
+            continue
+        path = Path(os.readlink(link))
+        _, position, _, flags, *_ = Path(f"{process}/fdinfo/{number}").read_text().split()
         if int(position) and (stat.S_ISDIR(found.st_mode) or path.parts[1] in ("proc", "sys")):
             raise NoImage(f"it is half way through {path}")
         if stat.S_ISREG(found.st_mode) and not found.st_nlink:
@@ -271,7 +320,9 @@ def read(path: Path) -> Contents:
     return contents
 
 
-def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums, folder: Path) -> Runner:
+def restore(
+    path: Path, contents: Contents, pristine: Path, checksums: Checksums, folder: Path, traps_cpuid: bool
+) -> Runner:
     """`pristine` has its unchanged files. `folder` is that, or empty. Raises Refused and OSError."""
     identity, entries = contents.identity, contents.folder + contents.deleted
     readings = identity.readings
@@ -284,7 +335,9 @@ def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums
     plan_kernel(plan, contents.kernel)
     plan.call("chdir", contents.working_folder)
     plan.call("umask", contents.umask)
-    faults.set_traps(plan, has_cpuid=not is_watched and readings.cpu == continuity.this_cpu())
+    faults.set_traps(
+        plan, has_cpuid=not (is_watched and traps_cpuid) and readings.cpu == continuity.this_cpu()
+    )
     # Each is opened as the first free one, and then moved. So that one comes last.
     for each in sorted(contents.descriptors, key=lambda each: each.number == FIRST_FREE_FD):
         _plan_descriptor(plan, each)
@@ -296,6 +349,15 @@ def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums
         for entry in contents.deleted:
             (folder / entry.path.decode()).unlink()
     return runner
+
+
+def plan_blank_memory(plan: Script, regions: list[Region], path: Path) -> None:
+    """From the image BLANK. Its runners share the pages that they only read, as of libc's edited code."""
+    fixed = [each for each in regions if not each.protection & script.WRITE]
+    plan_memory(plan, [replace(each, pages=[]) if each in fixed else each for each in regions], path)
+    for each in fixed:
+        for address, (offset, size) in each.pages:
+            plan.map(address, address + size, each.protection, path, offset)
 
 
 def plan_memory(plan: Script, regions: list[Region], path: Path) -> None:

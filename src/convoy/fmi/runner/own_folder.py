@@ -11,7 +11,7 @@ import xxhash
 from msgspec import Struct
 
 from convoy.errors import Refused
-from convoy.fmi.package.checksums import checksum
+from convoy.fmi.package.checksums import MODE, MODIFIED_NS, checksum
 from convoy.fmi.runner.script import PAGE_BYTES
 from convoy.fmi.sandbox.instance_files import copy_file
 
@@ -45,10 +45,10 @@ class Writer:
         """So that what follows moves by whole pages from image to image, which deltas can follow."""
         self.add(bytes(-self._file.tell() % PAGE_BYTES))
 
-    def add_file(self, path: Path) -> Span:
+    def add_file(self, path: str) -> Span:
         self.fill_page()
         offset = self._file.tell()
-        with path.open("rb", buffering=0) as source:
+        with open(path, "rb", 0) as source:
             while data := source.read(_COPY_BYTES):
                 self.add(data)
         return offset, self._file.tell() - offset
@@ -71,37 +71,45 @@ class Checksums:
         return self._known[key]
 
 
-def _walk(folder: Path) -> Iterator[Path]:
-    for path in sorted(folder.iterdir()):
-        yield path
-        if path.is_dir():
-            yield from _walk(path)
+def _walk(folder: Path | str, above: str = "") -> Iterator[tuple[str, os.DirEntry[str]]]:
+    """All that is in it, each with its path from there."""
+    for each in sorted(os.scandir(folder), key=lambda each: each.name):
+        yield above + each.name, each
+        if each.is_dir():
+            yield from _walk(each.path, f"{above}{each.name}/")
 
 
 def pack_folder(folder: Path, checksums: Checksums, out: Writer) -> list[Entry]:
     entries = []
-    for path in _walk(folder):
-        found, name = path.stat(), path.relative_to(folder)
+    for name, each in _walk(folder):
+        found, path = each.stat(), each.path
         content: Span | int | None = None
         if stat.S_ISREG(found.st_mode):
-            size, expected = checksums.pristine.get(str(name), (-1, 0))
+            size, expected = checksums.pristine.get(name, (-1, 0))
             is_unchanged = found.st_size == size and checksums.of(path) == expected
             content = expected if is_unchanged else out.add_file(path)
-        entries.append(Entry(bytes(name), found.st_mode, found.st_mtime_ns, content))
+        entries.append(Entry(os.fsencode(name), found.st_mode, found.st_mtime_ns, content))
     return entries
+
+
+def _can_stay(path: os.DirEntry[str], content: int | None, entry: Entry) -> bool:
+    """A file that other instances share must not need another mode or time."""
+    if content is None:
+        return entry.content is None and path.is_dir()
+    is_stamped = (stat.S_IMODE(entry.mode), entry.modified_ns) == (MODE, MODIFIED_NS)
+    return entry.content == content and (is_stamped or path.stat().st_nlink == 1)
 
 
 def unpack_folder(
     entries: Collection[Entry], image: BinaryIO, pristine: Path, checksums: Checksums, folder: Path
 ) -> None:
     lacking = {os.fsdecode(entry.path): entry for entry in entries}
-    for path in reversed(list(_walk(folder))):  # as it has just been laid out and verified
-        name = str(path)[len(str(folder)) + 1 :]
+    for name, each in reversed(list(_walk(folder))):  # as it has just been laid out and verified
         _, content = checksums.pristine.get(name, (0, None))
-        if name in lacking and lacking[name].content == content and (content is not None or path.is_dir()):
+        if name in lacking and _can_stay(each, content, lacking[name]):
             del lacking[name]
         else:
-            (path.rmdir if path.is_dir() else path.unlink)()
+            (os.rmdir if each.is_dir() else os.unlink)(each)
     for name, entry in lacking.items():
         if entry.content is None:
             (folder / name).mkdir()
@@ -119,6 +127,6 @@ def unpack_folder(
 def set_modes_and_times(entries: Sequence[Entry], folder: Path) -> None:
     """Only once the runner has its files open, as a mode may forbid that by now."""
     for entry in reversed(entries):
-        name = os.fsdecode(entry.path)
-        os.utime(folder / name, ns=(entry.modified_ns, entry.modified_ns))
-        os.chmod(folder / name, stat.S_IMODE(entry.mode))
+        path = bytes(folder) + b"/" + entry.path
+        os.utime(path, ns=(entry.modified_ns, entry.modified_ns))
+        os.chmod(path, stat.S_IMODE(entry.mode))

@@ -69,6 +69,7 @@ class Runner(Channel):
         self._owner = owner.CURRENT.get()
         self.inherited = dict(enumerate(map(os.fstat, self._owner.output_fds), 1))
         self._guard: guard.Guard | None = None
+        self._on_call: Callable[[], None] | None = None
         with self.ending_on_error():
             with self._theirs:
                 self._spawn(planned, self._theirs)
@@ -129,9 +130,20 @@ class Runner(Channel):
         self._guard.shares_memory = bool(fds)
         return super().ask(command, *fds)
 
+    def attend(self, command: bytes, bell_fd: int, on_call: Callable[[], None]) -> bytes:
+        """For the command that has a descriptor and runs models. `on_call` precedes the guard's answers."""
+        assert self._guard, "it has ended"
+        self._guard.shares_memory, self._on_call = False, on_call
+        try:
+            return super().ask(command, bell_fd)
+        finally:
+            self._on_call = None
+
     def _await_reply(self) -> None:
         while self._guard and self._socket.fileno() not in (ready := dict(self._events.poll())):
             if ready[self._guard.listener] & select.POLLIN:
+                if self._on_call:
+                    self._on_call()
                 self._guard.answer()
             elif ready[self._guard.listener] & select.POLLHUP:
                 break

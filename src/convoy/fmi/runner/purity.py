@@ -11,14 +11,16 @@ import mmap
 import os
 import re
 import resource
-from collections.abc import Container
+import struct
+from collections.abc import Container, Iterator
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
 import xxhash
 
 from convoy.fmi.package import checksums, elf
-from convoy.fmi.package.model import Model
+from convoy.fmi.package.model import Model, Stock
 from convoy.fmi.runner import bpf, continuity, script, variables
 from convoy.fmi.runner.calls import ALLOWED, ALLOWED_IF, Uncontained
 from convoy.fmi.sandbox.isolate import HOME_TEMPLATE
@@ -48,6 +50,8 @@ _UNSEEN_CODE = (  # it cannot be trapped
     re.compile(rb"\xc7\xf8.\0\0\0", re.DOTALL),  # xbegin, whose transaction any interrupt aborts
     re.compile(rb"\x7b\0\0\0.{0,32}\x0f\x03[\xc0-\xff]", re.DOTALL),  # lsl, of the segment that names a core
 )
+_CPUID = re.compile(rb"\x0f\xa2")  # also as a part of another instruction
+_ASKS_CPU = re.compile(rb"_*sysconf")  # for the sizes of its caches
 _LIBRARY = re.compile(rb"\x7fELF\x02.{11}\x03\x00\x3e\x00", re.DOTALL)  # shared, and for x86-64
 _PLAIN_FLAGS = 0x32  # of a mapping: MAP_PRIVATE, MAP_FIXED and MAP_ANONYMOUS. No image holds any other
 _SURE_BYTES = 256 << 20  # whether more is granted at once depends on the host's memory
@@ -99,19 +103,39 @@ def hosts_obstacle() -> str | None:
     return None
 
 
+def _libraries(folder: str, stock: Stock) -> Iterator[tuple[str, bytes]]:
+    for file in stock.files:
+        with Path(folder, file.path).open("rb") as opened:
+            if _LIBRARY.match(opened.peek(20)):
+                yield file.path, opened.read()
+
+
+def may_use_cpuid(model: Model) -> bool:
+    """Only then is that trapped, as the kernel sets and lifts the trap at each switch, for 3 to 35 µs."""
+    try:
+        return _has_cpuid(model.folder, model.stock)
+    except (OSError, ValueError, struct.error):  # a file that is about to be mended
+        return True
+
+
+@lru_cache(maxsize=256)
+def _has_cpuid(folder: str, stock: Stock) -> bool:
+    return any(
+        elf.code_has(content, _CPUID) or any(_ASKS_CPU.fullmatch(each.name) for each in elf.symbols(content))
+        for _, content in _libraries(folder, stock)
+    )
+
+
 def obstacle(model: Model) -> str | None:
     """Why no watch could show it to be pure."""
     if problem := hosts_obstacle():
         return problem
-    for file in model.stock.files:
-        with Path(model.folder, file.path).open("rb") as opened:
-            if not _LIBRARY.match(opened.peek(20)):
-                continue
-            content, symbols = opened.read(), []
+    for path, content in _libraries(model.folder, model.stock):
+        symbols = []
         with suppress(ValueError):
             symbols = list(elf.symbols(content))
         if not symbols:
-            return f"the symbols of {file.path} cannot be read"
+            return f"the symbols of {path} cannot be read"
         for name in (symbol.name for symbol in symbols if not symbol.is_defined):
             # A restore may join two mappings, and libc's own calls of `mremap` never span two.
             if _READS_VARIABLES.fullmatch(name) or _UNHEARD.fullmatch(name) or name == b"mremap":

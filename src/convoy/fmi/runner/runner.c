@@ -7,10 +7,13 @@
 #include <asm/prctl.h>
 #include <fcntl.h>
 #include <locale.h>
+#include <malloc.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/param.h>
 #include <unistd.h>
 
 #include "../native/call.h"
@@ -25,7 +28,6 @@
 enum { STACK_BYTES = 8 << 20, WIPED_BYTES = 6 << 20, KEPT_BUFFER_BYTES = 256 << 10, SIGNALS = 64, SIGNAL_SET_BYTES = 8 };
 
 static Loop loop;
-static char *stack_start; /* `models_stack` before any shift */
 
 /* Changes the size of a buffer that begins at a fixed address. */
 static bool resize(char *start, size_t *size, size_t wanted) {
@@ -40,7 +42,7 @@ static bool resize(char *start, size_t *size, size_t wanted) {
 
 static bool make_room(Call *call, size_t least_bytes) { return resize(call->reply, &call->room_bytes, least_bytes); }
 
-/* What only the kernel knows of this process. See `Kernel` in image.py. */
+/* What only the kernel knows of this process. See `_KERNEL` in image.py. */
 static void tell_kernel_state(void) {
     struct {
         long heap_end, thread_block, robust_list[2], blocked, signal_stack[3], actions[SIGNALS][4];
@@ -58,7 +60,7 @@ static bool obey_there(void *call) { return obey(call), true; }
 /* What loading has left on the models' stack, such as the numbers of inodes, differs between instances. */
 static void obey_before_step_1(Call *call) {
     call_on_stack(call, obey_there, models_stack);
-    if (loop.phase == STEPPING) madvise(stack_start - WIPED_BYTES, WIPED_BYTES, MADV_DONTNEED);
+    if (loop.phase == STEPPING) madvise(models_stack - WIPED_BYTES, WIPED_BYTES, MADV_DONTNEED);
 }
 
 static void resume(void);
@@ -96,14 +98,27 @@ static void resume(void) {
     _exit(1);
 }
 
+/* A unit that has this process to itself gets its stack, libc's heap and the kernel's mappings. So far, where each of those goes on
+ * depends on the host's variables and its locale. */
+static void fix_layout(void) {
+    enum { HEAPS_GRAIN_BYTES = 256 << 10, LEAST_BLOCK_BYTES = 32 };
+    models_stack = (char *)((uintptr_t)__builtin_frame_address(0) & -(uintptr_t)HUGE_PAGE_BYTES) - SMALL_PAGE_BYTES;
+    fill_libcs_gaps();
+    uintptr_t next = (uintptr_t)malloc(1) + LEAST_BLOCK_BYTES;
+    void *volatile rest = malloc(roundup(next + LEAST_BLOCK_BYTES, HEAPS_GRAIN_BYTES) - next - sizeof(size_t));
+    malloc_trim(0);
+    plots_begin();
+    if (!rest || !loop_heap_new()) _exit(1);
+}
+
 /* The arguments are the patterns of own_names_except. */
 int main(int count, char **arguments) {
+    own_names_except(arguments[1], arguments[2]); /* first, or what its patterns allocate would depend on the locale */
     setlocale(LC_CTYPE, ""); /* as Python has, where the same model runs without images */
-    own_names_except(arguments[1], arguments[2]);
     loader_prepare();
     if (!trouble_watch(0)) _exit(1);
     scouts_are_siblings = true;
     places_follow();
-    models_stack = stack_start = (char *)((uintptr_t)__builtin_frame_address(0) & -4096L) - 4096;
+    fix_layout();
     resume();
 }

@@ -29,13 +29,11 @@ _OWN = range(_native.SCRIPT_AT, _native.OWN_END)
 PROGRESS_AT = _native.PROGRESS_AT
 _STACK_TOP, INTERPRETER_AT, HEAP_AT, _CEILING = 2 << 38, 3 << 38, 4 << 38, (1 << 47) - PAGE_BYTES
 TEXTS_END = _STACK_TOP - 8  # of those in the first stack. Their size lies there
-# The kernel fills the highest gap below a base that it draws by lot. All from here up is kept full, and that
-# base always lies above this, so mappings have the same addresses on every host.
-MAPPINGS_TOP = 4 << 40
+MAPPINGS_TOP = _native.MAPPINGS_TOP
 
 _INTERPRETER = "/lib64/ld-linux-x86-64.so.2"  # as the ABI has it
 _STACK_BYTES = range(8 << 20, 1 << 30)
-_SKIPPED_STACK_BYTES = (2 << 20) + (64 << 10)  # above the models' part: the first stack, and a copy's shift
+_SKIPPED_STACK_BYTES = (2 << 20) + (64 << 10)  # above the models' part: the first stack
 _PRIVATE_AND_FIXED, _ANONYMOUS_AND_UNRESERVED = 0x12, 0x4020
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_MM, _PR_SET_MM_MAP, _PR_SET_NO_NEW_PRIVS = 1, 15, 35, 14, 38
 _SET_MODE_FILTER, _NEW_LISTENER, _KEEP_SPECULATION = 1, 8, 4
@@ -163,6 +161,7 @@ def to_start(script: Script, arguments: list[str], environment: Mapping[str, str
     stack_bytes = min(max(limit, _STACK_BYTES.start), _STACK_BYTES.stop) + _SKIPPED_STACK_BYTES
     script.map(_STACK_TOP - stack_bytes, _STACK_TOP, READ | WRITE)
     script.write(_STACK_TOP - len(stack), stack)
+    script.call("munmap", MAPPINGS_TOP, _native.STARTING_END - MAPPINGS_TOP)
     script.end_heap_at(HEAP_AT)
     script.call("chdir", FOLDER)
     return script.finish(INTERPRETER_AT + entry, _STACK_TOP - len(stack))

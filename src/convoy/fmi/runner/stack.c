@@ -5,9 +5,7 @@
  * The linker puts the two `__wrap_` functions in the place of loop.c's; see setup.py.
  */
 #define _GNU_SOURCE
-#include <stdlib.h>
 #include <string.h>
-#include <sys/mman.h>
 #include <time.h>
 
 #include "../native/call.h"
@@ -16,22 +14,10 @@
 
 char *models_stack;
 
-static char *reserve(size_t size) { return mmap(NULL, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); }
-
-/* Moves the stack, heap and libraries of the models to come, or one that depends on addresses would seem to repeat itself.
- * Each moves by whole pages, as a model may hash an address without its lowest bits. Their order stays, and so does their
- * alignment up to 64 bytes, on which vectorised sums depend. A unit's own stack and heap follow: see map_shifted. */
-bool shift_runner(Call *call) {
-    enum { OVER_ANY_GAP_BYTES = 32 << 10, PIECE_BYTES = 64 << 10 }; /* malloc would map a larger piece elsewhere */
-    if (!take(call, "i", &copys_shift)) return false;
-    size_t moved_bytes = shifted_bytes() + copys_shift % 61 * 64;
-    models_stack -= moved_bytes;
-    void *volatile block = malloc(OVER_ANY_GAP_BYTES + moved_bytes % PIECE_BYTES - sizeof(size_t));
-    for (size_t left = moved_bytes / PIECE_BYTES; block && left; left--) block = malloc(PIECE_BYTES - sizeof(size_t));
-    char *pages = map_shifted((1 + copys_shift % 61) * 2 * HUGE_PAGE_BYTES, PROT_NONE), *gap;
-    if (!block || pages == MAP_FAILED) return system_failed(call);
-    while ((gap = reserve(SMALL_PAGE_BYTES)) != MAP_FAILED && gap > pages) continue;
-    return true;
+/* Gives other addresses to the arrays that the loop hands its models. See reference/second_computation.py. */
+bool move_loop(Call *call) {
+    enum { MOVED_BYTES = 0x355540 }; /* many bits of an address change, but not its alignment up to 64 bytes */
+    return loop_calloc(1, MOVED_BYTES - sizeof(size_t)) || system_failed(call);
 }
 
 bool __real_loop_step(Loop *, const char *input_row, char *output_row);

@@ -70,15 +70,15 @@ def unit_files(model: Model, work_dir: Path) -> UnitFiles:
     return own
 
 
-def lay_out_unit(model: Model, folder: Path, has_company: bool) -> UnitFiles:
+def lay_out_unit(model: Model, folder: Path, has_company: bool, circle: str = "") -> UnitFiles:
     """Makes that folder. A unit `has_company` if its process has loaded another already."""
     root = folder / "fmu"
-    if not instance_files.take_over(model, folder):
+    if not instance_files.take_over(model, folder, circle):
         for each in (folder, folder / "work", folder / "home", folder / "tmp"):
             each.mkdir(0o700)
         if template := os.environ.get(HOME_TEMPLATE):
             shutil.copytree(template, folder / "home", dirs_exist_ok=True)
-        instance_files.lay_out(model, root)
+        instance_files.lay_out(model, root, circle)
     for path in model.binary.allocators:
         library_copies.drop_allocator(root / path)
     if model.binary.has_unique_symbols and has_company:

@@ -60,6 +60,7 @@ _HARMLESS = re.compile(
         ]
     )
 )
+_OF_ITS_PLACE = re.compile(rb"rand|getenv")  # none of the harmless names opens a file
 _NEW_OR_DELETE = (b"_Znw", b"_Zna", b"_Zdl", b"_Zda")
 
 
@@ -90,3 +91,9 @@ def obstacle(model: Model) -> str | None:
     if elf.may_call_kernel(content):
         return "its code may make system calls without libc"
     return None
+
+
+def ignores_place(model: Model) -> bool:
+    """Of one that may share a process: it cannot tell whose folders and generators it has."""
+    content = Path(model.folder, model.binary.path).read_bytes()
+    return not any(_OF_ITS_PLACE.search(each.name) for each in elf.symbols(content))

@@ -1,1 +1,1 @@
-"""Grants cores, memory and seats (`reservations`), divides CPU by shares (`turns`), and sheds load."""
+"""Grants cores, memory and seats (`reservations`), and divides CPU by shares (`turns`)."""

@@ -3,6 +3,9 @@
 While several accounts want a host that lacks CPU, each core is given only a few milliseconds' work at a time,
 and the account that has lately used least goes first. A copy with a scout takes turns only on a host with a
 backlog, which keeps few copies: among hundreds they cost two thirds of the steps. See journal/fair-shares.md.
+
+Turns are also taken while runs wait for copies to be rebuilt. Those have a higher priority, but hundreds of
+other processes would outweigh it. See journal/crowded-death.md.
 """
 
 from collections.abc import Callable
@@ -30,6 +33,7 @@ class Turns:
         self.now_s = now_s
         self.use = RecentUse(_HALF_LIFE_S)
         self.gates: dict[Gate, None] = {}
+        self.recoveries: set[Gate] = set()
         self.call_later: Callable[[float, Callable[[], None]], object] = lambda *_: None
         self._will_wake = False
         self._cores = ceil(cores)
@@ -43,6 +47,7 @@ class Turns:
         self._is_short, self.include_scouts = is_short_of_cpu, has_backlog
         self.use.fade(elapsed_s)
         now_s, self._shares, self.are_taken = self.now_s(), {}, False
+        self.recoveries = {gate for gate in self.recoveries if now_s < gate.exempt_until_s}
         for gate in self.gates:
             if gate.held or now_s - gate.active_s < _ACTIVE_S:
                 self.note_active(gate)
@@ -51,9 +56,14 @@ class Turns:
                 self._begin(gate)
         self._deal()
 
+    @property
+    def is_shared(self) -> bool:
+        """Whether several accounts have work here."""
+        return len(self._shares) > 1
+
     def note_active(self, gate: "Gate") -> None:
         self._shares[gate.account] = self._share(gate.place)
-        self.are_taken = self._is_short and len(self._shares) > 1
+        self.are_taken = self._is_short and (self.is_shared or bool(self.recoveries))
 
     def ask(self, gate: "Gate") -> None:
         if gate in self._working or self.now_s() < gate.exempt_until_s:
@@ -127,9 +137,20 @@ class Gate:
         turns.gates[self] = None
         turns.note_active(self)
 
+    def begin_recovery(self) -> None:
+        """Its run waits for it to catch up."""
+        self.exempt_until_s = self.active_s + _RECOVERY_S
+        self._turns.recoveries.add(self)
+        self._turns.note_active(self)
+
+    def end_recovery(self) -> None:
+        if self in self._turns.recoveries:
+            self._turns.recoveries.remove(self)
+            self.exempt_until_s = 0.0
+
     @property
     def _takes_turns(self) -> bool:
-        return self._turns.include_scouts or not self._has_scout
+        return (self._turns.include_scouts or not self._has_scout) and self not in self._turns.recoveries
 
     def send(self, message: ToWorker) -> None:
         is_work = True
@@ -159,8 +180,8 @@ class Gate:
         for each in answers if self._has_scout else ():
             if type(each) is Scouted:
                 self._has_scout, self.awaits_scout = not each.off, False
-        turns, self.active_s, self.answer_cpu_s = self._turns, now_s, cpu_s
-        turns.use.add(self.account, cpu_s)
+        turns, self.answer_cpu_s = self._turns, cpu_s
+        self.note_use(cpu_s, now_s)
         if self.held and not has_more_steps and self.held == [Hold(False)]:  # it had finished by then
             turns.leave(self)
             self.open()
@@ -170,6 +191,11 @@ class Gate:
                 self._send(Hold(True))
                 self.send(Hold(False))
 
+    def note_use(self, cpu_s: float, now_s: float) -> None:
+        self.active_s = now_s
+        self._turns.use.add(self.account, cpu_s)
+
     def close(self) -> None:
         del self._turns.gates[self]
+        self.end_recovery()
         self._turns.leave(self)

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from convoy.fmi.run.progress import Progress
 from convoy.host.base.worker_messages import FromWorker, ToWorker
@@ -15,6 +15,26 @@ class Transferred(Protocol):
     """Takes how much of a snapshot a copy with the same origin must fetch, or None if the vault lacks it."""
 
     def __call__(self, fetch_bytes: int | None, is_delta: bool = False, /) -> None: ...
+
+
+class StateName(NamedTuple):
+    """Of a state that is kept beyond its run."""
+
+    customer: str
+    copy: str
+    step: int
+    is_asked_for: bool
+
+
+class Passed(NamedTuple):
+    """The steps that have passed between a link and a runner, with no Python on the way."""
+
+    steps: int
+    last_step: int
+    answers: int
+    snapshot_step: int  # of the last Inputs
+    cpu_s: float
+    waited_s: float  # from inputs to rows, added up
 
 
 class WorkerEvents(Protocol):
@@ -35,6 +55,15 @@ class Worker(Protocol):
 
     def listen(self, listening: bool) -> None:
         """While the agent does not listen, the worker's answers wait in its pipe, and then so does it."""
+
+    def let_pass(self, broker: str | None) -> None:
+        """This broker's routine Inputs, and their Outputs, need not come to the agent's logic."""
+
+    def passed(self) -> Passed | None:
+        """What has done so since the last call."""
+
+    def owes_rows(self) -> bool:
+        """For steps that it was sent in either way."""
 
     def progress(self) -> Progress: ...
 
@@ -87,6 +116,11 @@ class Shell(Protocol):
     def store(
         self, run: str, group: int, step: int, file: Path, origin: Path | None, done: Transferred
     ) -> None: ...
+
+    def keep(self, name: StateName, file: Path) -> None:
+        """Sends it to the vault, and deletes the file."""
+
+    def fetch_kept(self, name: StateName, patience_s: float, to: Path, done: Transferred) -> None: ...
 
     def transfer_s(self, size_bytes: int) -> float:
         """How long fetching this much from the vault would take."""

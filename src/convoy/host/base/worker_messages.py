@@ -15,6 +15,7 @@ from convoy.wire.messages.stepping import (
     Failed,
     Guess,
     Inputs,
+    Kept,
     Outputs,
     Reading,
     Scouted,
@@ -38,6 +39,7 @@ class Create(Message):
     restores: bool  # its turn begins only after a Restore
     run: str = ""
     is_bare: bool = False  # an image follows, so no model is loaded or initialised
+    keep_files: dict[int, str] = msgspec.field(default_factory=dict)  # by step, for the states that it keeps
 
 
 class Restore(Message):
@@ -62,6 +64,16 @@ class Hold(Message):
     """Take no more steps for now, or go on. It has no answer."""
 
     is_held: bool
+
+
+class Attend(Message):
+    """Have the runner take steps from its mailbox. Answered with Left. See workers/post.py."""
+
+
+class Left(Message):
+    """The runner attends no more, and has taken the steps up to this one."""
+
+    step: int
 
 
 class Saved(Message):
@@ -94,8 +106,10 @@ class Opened(Message):
     reason: str
 
 
-ToWorker = Create | Restore | Exchange | Attach | Inputs | Guess | Save | Hold
-FromWorker = Reading | Initialised | Attached | Outputs | Scouted | Saved | Broke | Opened | WarningText
+ToWorker = Create | Restore | Exchange | Attach | Inputs | Guess | Save | Hold | Attend
+FromWorker = (
+    Reading | Initialised | Attached | Outputs | Scouted | Saved | Broke | Opened | WarningText | Left | Kept
+)
 
 
 def frame(message: Message) -> bytes:

@@ -233,6 +233,7 @@ def _effect(terms: Terms, model: Model) -> object:
         [each.name for each in terms.published(model.parameters)],
         [fits(each.name, terms.values) for each in (*model.parameters, *model.outputs)],
         [fits(each.name, terms.outputs) for each in model.outputs],
+        terms.locals,
         [fits(each.name, terms.paths) for each in settable if each.type == "String"],
         [fits(each.name, terms.binaries) for each in settable if each.type == "Binary"],
     )
@@ -308,6 +309,9 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
     if closed := [v.name for v in settable if v.type == "Binary" and not rules.opens_binary(v.name)]:
         yield Finding("note", name, f"customers cannot set {listed(closed)} until `binaries` lists them")
     own = config.policy.get(name)
+    if lacking := sorted(set((own and own.locals) or ()) - {each.name for each in model.locals}):
+        text = "give the full names of local variables that are numbers of a fixed size, and have no clock"
+        yield Finding("problem", name, f"locals: it cannot publish {listed(lacking)}; {text}")
     for key, variables in (
         ("parameters", model.parameters),
         ("values", (*model.parameters, *model.outputs)),

@@ -66,20 +66,22 @@ def explain(name: str, found: Evidence) -> Iterator[str]:
         outcome = f"NO: {restore.problem}" if restore.problem else "the same bits in a new process"
         yield f"  restores  from step {restore.step:,} ({restore.state_bytes:,} bytes): {outcome}"
     yield ""
+    fallback = "recovers by replay from step 0"
     if not probe.images_problem:
         yield "It recovers from images, with no setting. The rest matters only in a group with an open model,"
         yield "or if it reaches outside its own folder in a run."
+        fallback = "needs a replay from step 0 in those cases"
     replay = f"about {probe.step_cost_s * _LONG_RUN_STEPS:,.1f} s of CPU at step {_LONG_RUN_STEPS:,}"
     if not probe.restores:
         yield f"Leave it out of exact_state: {probe.restore_problem}."
-        yield f"It recovers by replay from step 0, which is just as exact and takes {replay}."
+        yield f"It {fallback}, which is just as exact and takes {replay}."
         return
     yield "No test reaches every mode of a model. If you know that its saved state leaves nothing out,"
     yield "add it to this line of host.toml, above the first [table]:"
     yield ""
     yield f"  exact_state = [{json.dumps(name, ensure_ascii=False)}]"
     yield ""
-    yield f"Without that it recovers by replay from step 0: {replay}."
+    yield f"Without that it {fallback}: {replay}."
 
 
 def _last_bit(found: Evidence) -> Iterator[str]:

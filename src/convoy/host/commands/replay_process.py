@@ -15,7 +15,7 @@ from convoy.fmi.run.input_files import RecordingProcesses
 from convoy.fmi.run.split_group import SplitGroup
 from convoy.fmi.run.unit_process import UnitProcesses, end_with
 from convoy.fmi.runner.channel import Died
-from convoy.fmi.sandbox import child_programs, isolate
+from convoy.fmi.sandbox import child_programs, isolate, python_models
 from convoy.host.base import checked_file
 from convoy.host.base.replay_files import page_file
 from convoy.scenario.model.interface import CELL_BYTES
@@ -25,7 +25,6 @@ from convoy.wire.messages.stepping import Beginning
 
 ORDER, PROGRESS = "order", "progress"
 ONLY_DIFFERS = 3  # its exit status if no model failed, but rows differ
-_LOGGING = "CONVOY_MODEL_LOGGING"  # native/unit.c reads it
 
 
 def _replay(folder: Path, progress_fd: int) -> tuple[str, int]:
@@ -69,7 +68,7 @@ def _replay(folder: Path, progress_fd: int) -> tuple[str, int]:
 def main() -> None:
     child_programs.join(child_programs.family_of(folder := Path.cwd()))
     progress_fd = progress.create(folder / PROGRESS)
-    os.environ[_LOGGING] = "1"
+    os.environ[python_models.LOGGING] = "1"
     isolate.dedicate_process()
     try:
         verdict, status = _replay(folder, progress_fd)

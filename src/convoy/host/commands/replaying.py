@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.fmi.package.model import Model
-from convoy.fmi.probe.describe import unpack
+from convoy.fmi.probe.describe import unpack, with_access
 from convoy.fmi.run import progress
 from convoy.fmi.sandbox import child_programs, confinement, environment
 from convoy.host.base import checked_file
@@ -47,7 +47,7 @@ def replay(config: HostConfig, reference: str, csv_folder: Path | None) -> bool:
         interfaces = [
             Interface(
                 config.supplier, m.name, m.sha256, "", m.fmi_version, m.inputs, m.outputs, m.parameters,
-                own_solver=m.own_solver, model_exchange=bool(m.exchange),
+                own_solver=m.own_solver, model_exchange=bool(m.exchange), locals=m.locals,
             )
             for m in models
         ]  # fmt: skip
@@ -72,7 +72,7 @@ def _model(config: HostConfig, name: str, sha256: str, folder: Path) -> Model:
         raise Refused(f"this host no longer has build {sha256[:12]} of {name}")
     model = unpack(fmu, folder, own.text_bytes or TEXT_BYTES, config.wine)
     texts = tuple(each.name for each in inlets(model) if policy.guarded(each, rules))
-    confinement.require(model := replace(model, name=name, access=own.access(), guarded_text=texts))
+    confinement.require(model := replace(with_access(model, own.access()), name=name, guarded_text=texts))
     return model
 
 

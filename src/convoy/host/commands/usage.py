@@ -1,10 +1,13 @@
-"""`convoy host usage`: adds up the audit log."""
+"""`convoy host usage`: adds up the audit log, and the states that the vault keeps."""
 
 from collections.abc import Iterable
 
 from msgspec import Struct
 
+from convoy.host.owner.config import HostConfig
 from convoy.host.owner.running_copies import Entry
+from convoy.host.snapshots import kept
+from convoy.host.snapshots.open_vault import open_store
 
 
 class Usage(Struct):
@@ -16,6 +19,15 @@ class Usage(Struct):
     instances: int = 0
     cpu_s: float = 0.0
     scout_cpu_s: float = 0.0  # a part of that
+
+
+def kept_states(config: HostConfig) -> list[kept.KeptUsage] | None:
+    """Of all the hosts that share its vault. None if that cannot be read."""
+    try:
+        store = open_store(config)
+        return kept.usage([entry for folder in kept.FOLDERS for entry in store.list(folder)])
+    except OSError:
+        return None
 
 
 def add_up(entries: Iterable[Entry]) -> list[Usage]:

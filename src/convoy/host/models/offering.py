@@ -51,6 +51,7 @@ def offer_of(
         inputs=tuple(model.inputs),
         outputs=tuple(model.outputs),
         parameters=tuple(model.parameters),
+        locals=model.locals,
         version=model.version,
         description=model.description,
         timing=model.timing,
@@ -61,6 +62,7 @@ def offer_of(
         fails_at_once=prepared.fails_at_once,
         own_process=bool(model.own_process),
         date_days=config.policy_of(name).access().date_days,
+        is_large=model.is_large,
         own_solver=model.own_solver,
         model_exchange=bool(model.exchange),
     )
@@ -85,4 +87,5 @@ def offer_of(
         limits,
         model.is_contained,
         model.access.reaches_out,
+        keeps_pure_states=config.keeps_states and model.is_contained and model.is_pure,
     )

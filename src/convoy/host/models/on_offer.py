@@ -167,7 +167,8 @@ class OnOffer:
                 if (
                     {customer, EVERYONE}.isdisjoint(terms.customers)
                     or terms.published(wanted) != wanted
-                    or not all(map(matcher(terms.outputs), unit.outputs))
+                    or not all(map(matcher(terms.outputs), set(unit.outputs).difference(unit.locals)))
+                    or not set(terms.locals).issuperset(unit.locals)
                     or (unit.solver and model.own_solver and not terms.model_exchange)
                 ):
                     closed.add(unit.model)

@@ -20,7 +20,7 @@ from convoy.errors import ConvoyError, Refused
 from convoy.fmi.package import archive, symbols
 from convoy.fmi.package.model import Model
 from convoy.fmi.package.platform import platform_id
-from convoy.fmi.probe.describe import unpack
+from convoy.fmi.probe.describe import unpack, with_access
 from convoy.fmi.probe.qualify import probe
 from convoy.fmi.sandbox import confinement, host_libraries, trouble
 from convoy.host.models.model_folder import is_alike, stamp_of
@@ -72,7 +72,7 @@ def prepare(order: Order) -> Answer:
 
 
 def _probed(model: Model, order: Order, store: ModelStore) -> Prepared:
-    model = replace(model, access=order.access)
+    model = with_access(model, order.access)
     found = probe(model, order.hang_timeout_s, order.seats)
     if (differing := set(found.differing)) and not found.missed_server:  # its owner may hide those
         others = tuple(each for each in model.outputs if each.name not in differing)

@@ -133,7 +133,7 @@ static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "convoy.host._nati
 
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&MODULE);
-    if (module && (LineClass = imported("convoy.fmi._native", "Line")) && windows_prepare(module)) return module;
+    if (module && (LineClass = imported("convoy.fmi._native", "Line")) && windows_prepare(module) && mailbox_prepare(module)) return module;
     Py_XDECREF(module);
     return NULL;
 }

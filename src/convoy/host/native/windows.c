@@ -5,25 +5,19 @@
 #include <structmember.h>
 
 enum { CELL_BYTES = 8, CELL_NUMBER_BYTES = 4, PATIENCE = 10 /* times what the real steps have cost */ };
-static const double GRACE_S = 0.5;
+static const double GRACE_S = 0.5, REPORT_S = 10; /* a scout that is waited for answers with what it has so often */
 
-enum { COPY, TURN, FIRST_STEP, COUNT, CHANGES, EXACT_COUNT, LAYOUT, NUDGE, PROBE_BLOCKS, ECHOES, EXPECTED, SHARE, NUMBER, FIELDS };
-static const char *const NAMES[FIELDS] = {"copy",  "turn",         "first_step", "count",    "changes", "exact_count", "layout",
-                                          "nudge", "probe_blocks", "echoes",     "expected", "share",   "number"};
-static Py_ssize_t offsets[FIELDS]; /* in a Guess: to look each up by name would take longer than all the rest */
-static PyObject *Guess, *Scouted, *Window, *scouted_names, *pack_changes, *unpack_changes, *nothing;
+enum { COPY, TURN, FIRST_STEP, COUNT, CHANGES, EXACT_COUNT, LAYOUT, NUDGE, PROBE_BLOCKS, ECHOES, EXPECTED, SHARE, NUMBER, PATIENCE_S, FIELDS };
+static const char *const NAMES[FIELDS + 1] = {"copy",  "turn",         "first_step", "count",    "changes", "exact_count", "layout",
+                                              "nudge", "probe_blocks", "echoes",     "expected", "share",   "number",      "patience_s"};
+static Shape Guess;
+static PyObject *Scouted, *Window, *scouted_names, *pack_changes, *unpack_changes, *nothing;
 
-static PyObject *field(PyObject *guess, int name) { return *(PyObject **)((char *)guess + offsets[name]); }
-
-/* The least number stands for one that is out of range. */
-static long long whole(PyObject *guess, int name) {
-    long long value = PyLong_AsLongLong(field(guess, name));
-    if (value == -1 && PyErr_Occurred()) return PyErr_Clear(), LLONG_MIN;
-    return value;
-}
+static PyObject *field(PyObject *guess, int name) { return field_of(&Guess, guess, name); }
+static long long whole(PyObject *guess, int name) { return whole_of(&Guess, guess, name); }
 
 bool is_guess_for(PyObject *message, long long turn, long long first_step) {
-    return Py_IS_TYPE(message, (PyTypeObject *)Guess) && whole(message, TURN) == turn && whole(message, COUNT) > 0 &&
+    return is_a(&Guess, message) && whole(message, TURN) == turn && whole(message, COUNT) > 0 &&
            whole(message, FIRST_STEP) == first_step && field(message, LAYOUT) == Py_None;
 }
 
@@ -68,9 +62,9 @@ static bool take_settings(Windows *self, PyObject *guess) {
 }
 
 PyObject *windows_open(Windows *self, PyObject *guess, double step_cost_s) {
-    if (!Py_IS_TYPE(guess, (PyTypeObject *)Guess)) return PyErr_Format(PyExc_TypeError, "that is no Guess");
+    if (!is_a(&Guess, guess)) return PyErr_Format(PyExc_TypeError, "that is no Guess");
     long long first = whole(guess, FIRST_STEP), count = whole(guess, COUNT), exact = whole(guess, EXACT_COUNT);
-    double share = PyFloat_AsDouble(field(guess, SHARE));
+    double share = PyFloat_AsDouble(field(guess, SHARE)), patience_s = PyFloat_AsDouble(field(guess, PATIENCE_S));
     if (PyErr_Occurred()) return NULL;
     if (exact < 0 || exact >= count) return PyErr_Format(PyExc_ValueError, "a window must have a step that is not proven");
     if (first < 0 || first > LLONG_MAX / 2 || !(share >= 0 && share <= 1))
@@ -80,10 +74,11 @@ PyObject *windows_open(Windows *self, PyObject *guess, double step_cost_s) {
     if (echoes && !unpack(&self->signals, first + exact, count - exact, field(guess, EXPECTED))) return NULL;
     self->window_steps = count - exact;
     count = exact + (long long)ceil(self->window_steps * share);
-    PyObject *fields = Py_BuildValue("((NLdOOLOOON))", first_rows(&self->inputs, count), count,
-                                     GRACE_S + PATIENCE * count * step_cost_s, self->signal_cells, self->pin_cells, exact,
+    double timeout_s = GRACE_S + PATIENCE * count * step_cost_s;
+    PyObject *fields = Py_BuildValue("((NLdOOLOOONd))", first_rows(&self->inputs, count), count,
+                                     patience_s ? fmin(timeout_s, REPORT_S) : timeout_s, self->signal_cells, self->pin_cells, exact,
                                      field(guess, NUDGE), field(guess, PROBE_BLOCKS), self->echoes,
-                                     echoes ? first_rows(&self->signals, count - exact) : Py_NewRef(nothing));
+                                     echoes ? first_rows(&self->signals, count - exact) : Py_NewRef(nothing), patience_s);
     PyObject *window = fields ? PyTuple_Type.tp_new((PyTypeObject *)Window, fields, NULL) : NULL;
     Py_XDECREF(fields);
     if (window) Py_XSETREF(self->guess, Py_NewRef(guess));
@@ -108,7 +103,7 @@ static PyObject *answer_to(Windows *self, PyObject *guess, PyObject *answer, PyO
 
 PyObject *windows_close(Windows *self, PyObject *answer, long long turn, PyObject *off) {
     PyObject *guess = self->guess;
-    if (!guess || !Py_IS_TYPE(guess, (PyTypeObject *)Guess)) return PyErr_Format(PyExc_ValueError, "no window is open");
+    if (!guess || !is_a(&Guess, guess)) return PyErr_Format(PyExc_ValueError, "no window is open");
     self->guess = NULL;
     PyObject *scouted = whole(guess, TURN) == turn ? answer_to(self, guess, answer, off) : Py_NewRef(Py_None);
     Py_DECREF(guess);
@@ -155,26 +150,13 @@ PyTypeObject WindowsType = {
                                   {"window_steps", T_LONGLONG, offsetof(Windows, window_steps)}, {NULL}},
 };
 
-PyObject *imported(const char *module_name, const char *name) {
-    PyObject *module = PyImport_ImportModule(module_name), *found = module ? PyObject_GetAttrString(module, name) : NULL;
-    Py_XDECREF(module);
-    return found;
-}
-
 bool windows_prepare(PyObject *module) {
-    if (!(Guess = imported("convoy.wire.messages.stepping", "Guess")) || !(Scouted = imported("convoy.wire.messages.stepping", "Scouted")) ||
+    if (!shape_load(&Guess, "Guess", NAMES) || !(Scouted = imported("convoy.wire.messages.stepping", "Scouted")) ||
         !(pack_changes = imported("convoy.wire._native", "pack_changes")) ||
         !(unpack_changes = imported("convoy.wire._native", "unpack_changes")) ||
         !(Window = imported("convoy.fmi.run.scout_process", "Window")) || !(nothing = PyBytes_FromString("")) ||
         !(scouted_names = Py_BuildValue("(NNN)", PyUnicode_InternFromString("steps"), PyUnicode_InternFromString("failed"),
                                         PyUnicode_InternFromString("number"))))
         return false;
-    for (int name = 0; name < FIELDS; name++) {
-        PyObject *slot = PyObject_GetAttrString(Guess, NAMES[name]);
-        if (!slot || !Py_IS_TYPE(slot, &PyMemberDescr_Type))
-            return PyErr_Format(PyExc_ImportError, "a Guess has no slot for %s", NAMES[name]) != NULL;
-        offsets[name] = ((PyMemberDescrObject *)slot)->d_member->offset;
-        Py_DECREF(slot);
-    }
     return !PyModule_AddType(module, &WindowsType);
 }

@@ -1,8 +1,6 @@
-/* What the two halves of the module share. _native.pyi says what they do. */
+/* What the files of the module share. _native.pyi says what they do. */
 #pragma once
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-#include <stdbool.h>
+#include "../../wire/native/messages.h"
 
 /* The last window of a series, as in wire/formats/row_deltas.py. */
 typedef struct {
@@ -18,8 +16,9 @@ typedef struct {
     Series inputs, signals;
 } Windows;
 
+bool mailbox_prepare(PyObject *module); /* mailbox.c */
+
 /* windows.c */
-PyObject *imported(const char *module, const char *name);
 bool windows_prepare(PyObject *module);
 extern PyTypeObject WindowsType;
 bool is_guess_for(PyObject *message, long long turn, long long first_step); /* and has steps, and no layout */

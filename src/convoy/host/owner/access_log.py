@@ -7,7 +7,7 @@ import secrets
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -101,9 +101,12 @@ class AccessLog:
                 self._changed.notify()
         return str(entry["reference"])
 
-    def note_running(self, copies: Iterable[Entry]) -> None:
-        """What each copy's `ended` entry would say now. It gets that, should this host be killed."""
-        usage = [self._stamped("running", fields) for fields in copies]
+    def running(self, fields: Entry) -> Entry:
+        """What a copy's `ended` entry would say now."""
+        return self._stamped("running", fields)
+
+    def note_running(self, usage: list[Entry]) -> None:
+        """Each copy gets its entry, should this host be killed."""
         with self._changed:
             self._usage = usage
             self._changed.notify()

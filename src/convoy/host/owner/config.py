@@ -53,6 +53,7 @@ class Policy(Struct, frozen=True):
     parameters: Names | None = None  # None: those with no dot in their names, binaries apart
     values: Names | None = None  # those of them whose start values customers see. None: none
     outputs: Names | None = None  # None: all
+    locals: Names | None = None  # inner variables that a scenario may ask for, by their full names
     # `paths` and `binaries` let customers hand a model a file's name or raw bytes, a gain that was not
     # measured. Off, as either can make it read the host's files. Name the variables that need them, for
     # models and customers that you trust so far. See journal/model-library.md and journal/boundaries.md.
@@ -93,6 +94,7 @@ class Policy(Struct, frozen=True):
             self.images is not False,
             DATE_DAYS if self.date_days is None else self.date_days,
             absent=tuple(map(_absent_server, self.absent or ())),
+            locals=tuple(sorted(set(self.locals or ()))),
         )
 
     def __post_init__(self) -> None:
@@ -210,6 +212,9 @@ class HostConfig(Struct, kw_only=True, dict=True):
     s3: S3 = S3()
     link_mbit_s: Annotated[float, Meta(ge=1, le=1e12)] = 1000.0
     upload_share: Annotated[float, Meta(ge=0.01, le=1)] = 0.1
+    # For how long the vault keeps states that later runs start from, and how much for each customer.
+    kept_days: Annotated[float, Meta(ge=0, le=1e6)] = 7.0
+    kept_bytes: Annotated[int, Meta(ge=0)] = 10 * 10**9
 
     keep_replaced_s: Annotated[float, Meta(ge=0)] = 48 * 3600.0
     models_in_vault: bool = True
@@ -241,6 +246,10 @@ class HostConfig(Struct, kw_only=True, dict=True):
     @property
     def shares_vault(self) -> bool:
         return bool(self.vault_secret) and self._vault_is_outside
+
+    @property
+    def keeps_states(self) -> bool:
+        return self.kept_days > 0 and self.kept_bytes > 0
 
     @property
     def lacks_vault_secret(self) -> bool:

@@ -12,7 +12,7 @@ from convoy.scenario.model import elements, limits, parameters, sized_variables,
 from convoy.scenario.model.interface import FLOATS, Interface, Value, Variable
 from convoy.scenario.model.limits import MAP_PAIRS
 from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, UnitSpec
-from convoy.scenario.resolve.wiring import mixes_enumeration
+from convoy.scenario.resolve.inputs.wiring import mixes_enumeration
 from convoy.text import quoted
 
 
@@ -57,7 +57,9 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
     for unit, interface in zip(spec.units, interfaces, strict=True):
         _require_room(unit, interface, policies[unit.model])
     interfaces = [
-        sized_variables.fitted(i, u.parameters, u.may_end, u.text_cells)
+        sized_variables.fitted(
+            sized_variables.with_locals(i, u.locals), u.parameters, u.may_end, u.text_cells
+        )
         for u, i in zip(spec.units, interfaces, strict=True)
     ]
     outputs: list[tuple[int, Variable]] = []  # each after its first cell
@@ -76,13 +78,15 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
     if cells != spec.output_cells:
         raise Refused(f"the outputs fill {cells} cells, not {spec.output_cells}")
     for unit, interface in zip(spec.units, interfaces, strict=True):
-        feeds = defaultdict(list)
-        for feed in unit.feeds:
-            feeds[feed.variable].append(feed)
+        feeds = defaultdict[str, list[Feed]](list)
+        for terms in unit.inputs():
+            if len({(feed.variable, feed.index) for feed in terms}) > 1 or terms[0].term > 1:
+                raise Refused(f"{unit.name}: a sum is malformed")
+            feeds[terms[0].variable] += terms
         for variable in _find(unit, "input", list(feeds), sized_variables.inlets(interface)):
             _require_open(unit, variable, policies[unit.model])
             own = feeds[variable.name]
-            if elements.clash([feed.index for feed in own]):
+            if elements.clash([feed.index for feed in own if feed.term <= 1]):
                 raise Refused(f"{unit.name}: {quoted(variable.name)} is named twice")
             for feed in own:
                 fed = elements.part(variable, feed.index).variable
@@ -132,7 +136,7 @@ def _sound(feed: Feed, variable: Variable, spec: GroupSpec, outputs: list[tuple[
         len(feed.map) > MAP_PAIRS or variable.type in ("Float64", "Float32", "String", "Binary")
     ):
         return False
-    if (feed.average or feed.cell_type) and variable.type not in FLOATS:
+    if (feed.average or feed.cell_type or feed.term) and variable.type not in FLOATS:
         return False
     if feed.cell == UNCONNECTED:
         return bool(feed.overrides) and feed == Feed(

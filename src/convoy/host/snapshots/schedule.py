@@ -9,21 +9,26 @@ from collections.abc import Callable, Sequence
 from enum import Enum, auto
 from pathlib import Path
 from typing import NamedTuple
+from zlib import crc32
 
-from convoy.host.base.io_interface import Shell
+from convoy.host.base.io_interface import Shell, StateName
 from convoy.host.base.worker_messages import Save, Saved
 from convoy.host.load.recovery_cost import RecoveryCost
 from convoy.host.load.shared_replay_cost import SharedReplays
 from convoy.host.owner.config import HostConfig
-from convoy.vault.series import WHOLE_BYTES
-from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS, Reserve
+from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS, FromKept, Reserve
 
 logger = logging.getLogger(__name__)
+
+LARGE_BYTES = 4 << 20
+"""A larger snapshot takes seconds to upload whole. Those go one at a time, so the first is soon of use."""
 
 _CPU_SHARE = 0.02  # of the time, at most, goes into writing snapshots
 _RETRY_S = 2.0  # after the vault or the disk has failed
 _REPLAY_SHARE = 0.1  # of the recovery target; most of it goes on noticing the loss, starting and restoring
-_LEAST_REPLAY_S = 0.05  # that a snapshot must save, as storing and fetching it take CPU too
+_LEAST_REPLAY_S = 0.05  # that a snapshot must save, as taking and storing it cost about 15 ms of CPU
+# Crowding alone makes none due sooner. Each copy's bound is up to twice this, lest all take theirs at once.
+_CROWDED_REPLAY_S = 0.07
 _ORIGIN_FROM_BYTES = 16 << 20  # of a copy's memory
 _HOLD_UP_S = 10.0  # a large snapshot holds up the host's others for so long while its step is not saved
 
@@ -79,6 +84,7 @@ class Snapshotting:
         self._on_written: Callable[[Saved], None] = lambda saved: None
         self._has_warned = False
         self._held_step = held_step
+        self._crowded_replay_s = _CROWDED_REPLAY_S * (1 + crc32(place.copy.encode()) / (1 << 32))
         self.wants_origin = allowed and place.memory_bytes >= _ORIGIN_FROM_BYTES
         self._origin: Path | None = None
         # The vault keeps two. They lie a margin apart, so that one of them can always be restored.
@@ -97,7 +103,7 @@ class Snapshotting:
 
     @property
     def is_large(self) -> bool:
-        return self.cost.size_bytes > WHOLE_BYTES
+        return self.cost.size_bytes > LARGE_BYTES
 
     def _is_worthwhile(self, replays: SharedReplays) -> bool:
         """No snapshot is worth having while a replay from step 0 is quicker than fetching it."""
@@ -109,7 +115,8 @@ class Snapshotting:
     def is_due(self, replays: SharedReplays, budget_s: float, now_s: float) -> bool:
         uncovered_s = self.cost.uncovered_s
         rested = now_s >= self._not_before_s and self.cost.step >= self._not_before_step
-        behind = uncovered_s > _LEAST_REPLAY_S and replays.shared_s(uncovered_s) > budget_s
+        least_s = max(_LEAST_REPLAY_S, min(self._crowded_replay_s, budget_s))
+        behind = uncovered_s > least_s and replays.shared_s(uncovered_s) > budget_s
         is_free = self.allowed and self._state is State.IDLE
         return is_free and rested and behind and self._is_worthwhile(replays)
 
@@ -126,20 +133,33 @@ class Snapshotting:
         self.wants_origin, self._origin = False, self._shell.new_file()
         self._write(State.ORIGIN, self._origin, lambda _: then())  # if that fails, more is fetched
 
-    def fetch(self, at_most_step: int, done: Callable[[Path | None], None]) -> None:
-        """Gives the newest snapshot, if there is one. Call `note_restored` once the worker has read it."""
+    def fetch(self, at_most_step: int, source: FromKept | None, done: Callable[[Path | None], None]) -> None:
+        """Gives the newest snapshot, or else the `source`. Call `note_restored` once the worker has it."""
         place = self._place
 
         def begin() -> None:
-            file = self._file = self._shell.new_file()
-            self._state = State.FETCHING
+            def new_file() -> Path:
+                self._discard()  # a fetch that found nothing may still be deleting it
+                self._state, self._file = State.FETCHING, self._shell.new_file()
+                return self._file
 
             def fetched(size_bytes: int | None, _: bool = False) -> None:
                 if self._state is State.FETCHING:
                     self.cost.fetch_bytes = size_bytes or 0
-                    done(None if size_bytes is None else file)
+                    done(None if size_bytes is None else self._file)
 
-            self._shell.fetch(self.series, place.group, at_most_step, file, self._origin, fetched)
+            def or_source(size_bytes: int | None, _: bool = False) -> None:
+                if source and size_bytes is None and self._state is State.FETCHING:
+                    name = StateName(place.customer, source.copy, source.step, source.is_asked_for)
+                    self._shell.fetch_kept(name, source.patience_s, new_file(), fetched)
+                else:
+                    fetched(size_bytes)
+
+            if source and at_most_step <= source.step:
+                self._state = State.FETCHING
+                or_source(None)
+            else:
+                self._shell.fetch(self.series, place.group, at_most_step, new_file(), self._origin, or_source)
 
         self.keep_origin(begin)
 

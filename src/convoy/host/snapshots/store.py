@@ -14,11 +14,14 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from convoy.host.base.io_interface import StateName
 from convoy.host.owner.config import HostConfig
+from convoy.host.snapshots.kept import KeptStates
 from convoy.host.snapshots.open_vault import Storage
-from convoy.vault import chunks, deltas
+from convoy.host.snapshots.schedule import LARGE_BYTES
+from convoy.vault import chunks
 from convoy.vault.access import VaultDown, discard, in_thread
-from convoy.vault.series import WHOLE_BYTES, Series, Version, new_name, series_name, sweep
+from convoy.vault.series import Series, Version, complete_versions, new_name, series_name, sweep
 from convoy.vault.share import Share
 from convoy.wire.link.background import Background
 from convoy.wire.trust.revocation import Revocation
@@ -35,8 +38,10 @@ _INHERIT_AGAIN_S = 5
 _DELETE_AGAIN_S = 5
 _MOST_DELETIONS = 10_000  # that wait. The oldest are left to the sweep for orphans
 _MOST_DELTAS = 64  # then a chain gets a new base, as it does once they are half its base's size
-_MOST_DELTA_BYTES = 16 << 20  # before it is compressed
+_SLIGHT_BYTES = 8 << 10  # a delta up to this size is not built upon, so a chain grows only with real change
+_LEAST_BASE_BYTES = 4 << 10  # a delta would be little smaller, with its signature
 _CHAIN_IDLE_S = 600
+_MOST_KEEPING_BYTES = 2 << 30
 
 
 class Fetched(NamedTuple):
@@ -55,7 +60,7 @@ class Stored(NamedTuple):
 
 @dataclass
 class _Chain:
-    """A group's newest large snapshot that has passed through this host. The next is sent as a delta."""
+    """A group's snapshot that has passed through this host, from which the next is sent as a delta."""
 
     name: str
     file: Path
@@ -81,8 +86,9 @@ class Snapshots:
     def __init__(self, config: HostConfig) -> None:
         self._storage = Storage(config)
         self._small = self._storage.share(weight=1), asyncio.Semaphore(16)
-        # Large ones go one at a time, so that the first is usable while the last still waits.
         self._large = self._storage.share(weight=8), asyncio.Semaphore(1)
+        self._kept = KeptStates(config, self._storage)
+        self._keeping: dict[Path, int] = {}  # the sizes of those that wait for their upload
         self._removals = asyncio.Semaphore(4)
         self._uploads: dict[tuple[str, int], asyncio.Task[bool]] = {}
         self._chains: dict[tuple[str, int], _Chain] = {}
@@ -111,7 +117,7 @@ class Snapshots:
                 if await self._storage.read(series, version, to, origin):
                     base_bytes = series.read_bytes
                     if reached := await series.read_deltas(version, to, self._storage.downloads):
-                        if reached.key.endswith(".parts") and not self.busy(run, group):
+                        if not self.busy(run, group):
                             count = len(reached.deltas)
                             sizes_bytes = [(series.read_bytes - base_bytes) // max(count, 1)] * count
                             await self._hold((run, group), reached.name, to, base_bytes, sizes_bytes)
@@ -163,6 +169,38 @@ class Snapshots:
         finally:
             discard(file)
 
+    def keep(self, name: StateName, file: Path) -> None:
+        """Uploads a state for later runs, unless too many wait on the disk for that. It deletes `file`."""
+
+        async def upload() -> None:
+            size_bytes = (await in_thread(file.stat)).st_size
+            if self._keeping and sum(self._keeping.values()) + size_bytes > _MOST_KEEPING_BYTES:
+                raise OSError("states to keep come faster than they can be uploaded")
+            self._keeping[file] = size_bytes
+            await self._kept.announce(name)
+            share, slots = self._large if size_bytes > LARGE_BYTES else self._small
+            announcing = self._start(self._kept.keep_announcing(name))
+            try:
+                async with slots:
+                    await self._kept.store(name, file, share)
+            finally:
+                announcing.cancel()
+
+        def forget_file(_: object) -> None:
+            self._keeping.pop(file, None)
+            discard(file)
+
+        self._start(upload()).add_done_callback(forget_file)
+
+    async def fetch_kept(self, name: StateName, patience_s: float, to: Path) -> Fetched | None:
+        try:
+            if (size_bytes := await self._kept.fetch(name, patience_s, to)) is not None:
+                return Fetched(name.step, size_bytes)
+        except (VaultDown, OSError) as error:
+            self._complain(error)
+        discard(to)
+        return None
+
     def busy(self, run: str, group: int) -> bool:
         """Whether a snapshot of this group is still waiting or on its way to the vault."""
         return (run, group) in self._uploads
@@ -209,7 +247,8 @@ class Snapshots:
             *(at for at, chain in self._chains.items() if chain.used_s < now_s - _CHAIN_IDLE_S),
         ]:
             self._drop_chain(each)
-        self._chains[key] = _Chain(name, await _link(file), base_bytes, sizes_bytes, now_s)
+        if base_bytes > _LEAST_BASE_BYTES:
+            self._chains[key] = _Chain(name, await _link(file), base_bytes, sizes_bytes, now_s)
 
     def _drop_chain(self, key: tuple[str, int]) -> None:
         if chain := self._chains.pop(key, None):
@@ -218,30 +257,32 @@ class Snapshots:
                 chain.rebasing.cancel()
 
     async def _extend(
-        self, chain: _Chain, series: Series, step: int, file: Path, origin: Path | None
-    ) -> bool:
-        """False if no delta would do. One waits for no other upload, but has the same share."""
-        before = next((each for each in await series.versions() if each.name == chain.name), None)
+        self, chain: _Chain, series: Series, share: Share, step: int, file: Path, origin: Path | None
+    ) -> Stored | None:
+        """None if no delta would do. One waits for no other upload, but has the same share."""
+        listing, name = await series.listing(), new_name(step)
+        before = next((each for each in complete_versions(listing) if each.name == chain.name), None)
         if before is None or before.step >= step or len(before.deltas) >= 2 * _MOST_DELTAS:
-            return False
-        name, most_bytes, share = new_name(step), chain.base_bytes // 4, self._large[0]
-        delta = await in_thread(
-            partial(deltas.make, chain.file, file, min(2 * most_bytes, _MOST_DELTA_BYTES))
-        )
-        if not (
-            delta and (size_bytes := await series.write_delta(name, chain.name, delta, share, most_bytes))
-        ):
-            return False
+            return None
+        delta = await series.write_delta(name, file, chain.name, chain.file, share, chain.base_bytes // 4)
+        if delta is None:
+            return None
+        chain.used_s = time.monotonic()
+        chain.sizes_bytes = chain.sizes_bytes[-len(before.deltas) :] if before.deltas else []
+        stored = Stored(chain.base_bytes + sum(chain.sizes_bytes) + delta.size_bytes, True)
+        if delta.size_bytes <= _SLIGHT_BYTES:
+            await series.clean([*listing, delta])
+            return stored
         old, chain.file = chain.file, await _link(file)
         discard(old)
-        chain.name, chain.used_s = name, time.monotonic()
-        chain.sizes_bytes = [*chain.sizes_bytes, size_bytes][-1 - len(before.deltas) :]
+        chain.name, chain.sizes_bytes = name, [*chain.sizes_bytes, delta.size_bytes]
         is_long = len(chain.sizes_bytes) >= _MOST_DELTAS or sum(chain.sizes_bytes) > chain.base_bytes // 2
         if is_long and (chain.rebasing is None or chain.rebasing.done()):
             base = await _link(file)
             chain.rebasing = self._start(self._rebase(chain, series, step, name, base, origin))
             chain.rebasing.add_done_callback(lambda _: discard(base))
-        return True
+        await series.clean()
+        return stored
 
     async def _rebase(
         self, chain: _Chain, series: Series, step: int, name: str, file: Path, origin: Path | None
@@ -255,20 +296,19 @@ class Snapshots:
     async def _upload(
         self, run: str, group: int, step: int, file: Path, origin: Path | None, stored: list[Stored]
     ) -> None:
-        is_large = (await in_thread(file.stat)).st_size > WHOLE_BYTES
+        is_large = (await in_thread(file.stat)).st_size > LARGE_BYTES
         share, slots = self._large if is_large else self._small
         series = self._series(run, group, share)  # for a small state, tidying up sends more than storing it
         chain = self._chains.get((run, group))
-        if is_large and chain and await self._extend(chain, series, step, file, origin):
-            stored.append(Stored(chain.base_bytes + sum(chain.sizes_bytes), True))
+        if chain and (extended := await self._extend(chain, series, share, step, file, origin)):
+            stored.append(extended)
         else:
             self._drop_chain((run, group))
             async with slots:
                 await series.write(step, file, share, name := new_name(step))
             stored.append(Stored(await in_thread(partial(chunks.sealed_bytes, file, origin)), False))
-            if is_large:
-                await self._hold((run, group), name, file, stored[0].fetch_bytes, [])
-        await series.clean()
+            await self._hold((run, group), name, file, stored[0].fetch_bytes, [])
+            await series.clean()
         self.tend(0.0)
 
     def inherit(self) -> None:
@@ -290,6 +330,8 @@ class Snapshots:
         if self._has_failed_deletions and time.monotonic() >= self._next_deletion_s:
             self._has_failed_deletions, self._next_deletion_s = False, time.monotonic() + _DELETE_AGAIN_S
             self._start(self._remove_rest())
+        if self._kept.take_due_sweep():
+            self._start(self._kept.sweep())
         if time.monotonic() > self._next_sweep_s + late_s:
             self._next_sweep_s = time.monotonic() + _SWEEP_EVERY_S
             self._start(sweep(self._storage.vault, KIND, ORPHAN_AGE_S, _SWEEP_EVERY_S))

@@ -70,14 +70,15 @@ def _drive(owner: Owner, folder: Path, started: Callable[[], None], *fds: int) -
     with ExitStack() as stack:
         for fd in fds[1:]:
             stack.callback(os.close, fd)
-        agent, progress_fd = stack.enter_context(socket.socket(fileno=fds[0])), fds[1]
+        agent, (progress_fd, bell_fd) = stack.enter_context(socket.socket(fileno=fds[0])), fds[1:]
         try:
             output = stack.enter_context(open(worker.make_folder(folder, progress_fd), "w", buffering=1))
         except OSError:
             return 1
         try:
             with owner.owning(output.fileno()):
-                return worker.run(agent, progress_fd, folder, output, UnitProcesses(is_driven=True), started)
+                processes = UnitProcesses(is_driven=True)
+                return worker.run(agent, progress_fd, folder, output, processes, started, bell_fd)
         except Exception:
             with suppress(OSError):
                 traceback.print_exc(file=output)

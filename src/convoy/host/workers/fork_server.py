@@ -20,7 +20,6 @@ from pathlib import Path
 
 import msgspec
 
-from convoy.fmi import _native
 from convoy.fmi.run.unit_process import UnitProcesses, end_with
 from convoy.fmi.sandbox import child_programs, isolate, namespaces
 from convoy.host.workers import driver, worker
@@ -55,8 +54,7 @@ def _fork(family: int, drivers: driver.Drivers, live: Callable[[], int]) -> int:
         end_with(exit_code)
 
 
-def _work(number: int, folder: Path, socket_fd: int, progress_fd: int) -> int:
-    _native.shift_addresses(number)  # or a model that depends on them would seem to repeat itself
+def _work(folder: Path, socket_fd: int, progress_fd: int) -> int:
     output = worker.make_folder(folder, progress_fd)
     os.chdir(folder)
     os.dup2(output, 1)
@@ -141,12 +139,12 @@ class _Server:
                     each.kill_copy(order.number)
             return
         try:
-            if len(fds) < 2:
+            if len(fds) < 2 + order.is_contained:
                 raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
             if order.is_contained:
                 self._drivers.choose().send(order, fds)
             else:
-                work = partial(_work, order.number, Path(order.folder), *fds)
+                work = partial(_work, Path(order.folder), *fds)
                 self._orders[_fork(self._family, self._drivers, work)] = order
         except OSError as error:  # a limit on processes, files or memory must not cost the other workers
             print(f"cannot start a worker: {error}", file=sys.stderr)

@@ -6,7 +6,10 @@ import msgspec
 
 
 class Order(msgspec.Struct, array_like=True):
-    """To start a worker, with its socket and its progress file; or to kill it, if there is no folder."""
+    """To start a worker, with its socket and its progress file; or to kill it, if there is no folder.
+
+    A contained one also gets the bell of its host's mailboxes.
+    """
 
     number: int
     folder: str = ""
@@ -22,5 +25,5 @@ class Ending(msgspec.Struct, array_like=True, frozen=True):
 
 def receive(line: socket.socket) -> tuple[Order, list[int]] | None:
     """None once the sender has gone."""
-    data, fds, _, _ = socket.recv_fds(line, 8192, 2)
+    data, fds, _, _ = socket.recv_fds(line, 8192, 3)
     return (msgspec.msgpack.decode(data, type=Order), fds) if data else None

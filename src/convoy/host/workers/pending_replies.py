@@ -2,7 +2,7 @@
 
 from convoy.host.base.worker_messages import Broke, FromWorker, Initialised, ToWorker, WarningText
 from convoy.host.load.host_load import Meter
-from convoy.wire.messages.stepping import Attach, Exchange, Guess, Inputs, Outputs
+from convoy.wire.messages.stepping import Attach, Exchange, Guess, Inputs, Kept, Outputs
 
 
 class PendingReplies:
@@ -33,7 +33,11 @@ class PendingReplies:
 
     def note_answers(self, messages: list[FromWorker], cpu_s: float, now_s: float) -> None:
         """Meters answers that took `cpu_s`, or how long a worker that never lacked work lacked a core."""
-        if not cpu_s and messages and all(type(each) in (Initialised, WarningText) for each in messages):
+        if (
+            not cpu_s
+            and messages
+            and all(type(each) in (Initialised, Kept, WarningText) for each in messages)
+        ):
             return  # nobody asked for those
         if cpu_s and self._since_s is not None:
             if self._behind:
@@ -53,7 +57,7 @@ class PendingReplies:
         if self.owed:
             self._since_s = now_s
 
-    def silent_s(self, elapsed_s: float, idle: bool) -> float:
+    def silent_s(self, elapsed_s: float, is_silent: bool) -> float:
         """Call it at each tick. Gives how long the worker has been idle while it owed an answer."""
-        self._silent_s = self._silent_s + elapsed_s if idle and self.owed else 0.0
+        self._silent_s = self._silent_s + elapsed_s if is_silent else 0.0
         return self._silent_s

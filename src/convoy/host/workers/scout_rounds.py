@@ -38,6 +38,8 @@ class Rounds:
         elif windows.guess:  # of an earlier turn; the master will ask again
             self._send(Scouted(guess.copy, guess.turn, 0, b"", 0.0, number=guess.number))
         else:
+            if guess.layout:
+                self._group.let_scouts_give_way(guess.gives_way)
             self._group.begin_scouting(windows.open(guess, step_cost_s))
 
     def poll(self, turn: int) -> None:

@@ -8,16 +8,19 @@ from pathlib import Path
 from zlib import crc32
 
 from convoy.errors import Refused
+from convoy.fmi.run.contained import ContainedGroup
 from convoy.fmi.run.group import Group, ModelError
 from convoy.fmi.run.split_group import SplitGroup
 from convoy.fmi.run.state import Unsaved
 from convoy.fmi.runner.image import is_image
 from convoy.host.base.worker_messages import (
+    Attend,
     Broke,
     Create,
     FromWorker,
     Hold,
     Initialised,
+    Left,
     Restore,
     Save,
     Saved,
@@ -25,9 +28,11 @@ from convoy.host.base.worker_messages import (
     WarningText,
 )
 from convoy.host.workers.scout_rounds import Rounds, Routine
+from convoy.scenario.model import limits
 from convoy.scenario.model.interface import CELL_BYTES
-from convoy.wire._native import Rows
+from convoy.wire._native import Rows, digest
 from convoy.wire.formats.row_deltas import pack_rows, unpack_rows
+from convoy.wire.formats.trails import MOST_LEGS, Trail, went_on
 from convoy.wire.formats.warned_steps import WarnedSteps, pack
 from convoy.wire.messages.stepping import (
     Attach,
@@ -36,9 +41,9 @@ from convoy.wire.messages.stepping import (
     Failed,
     Guess,
     Inputs,
+    Kept,
     Outputs,
     Reading,
-    digest,
     fingerprint,
     readings_sum,
 )
@@ -60,16 +65,19 @@ class Stepper:
         caught_up: Callable[[], None] = lambda: None,
         children_cpu_s: Callable[[], float] = lambda: 0.0,
         missed_server: Callable[[int], ModelError | None] = lambda step: None,
+        bell_fd: int = -1,
     ) -> None:
-        """`caught_up` is called once: when no run waits for its replay any longer, and before any scout."""
+        """`caught_up` is called once no run waits for its replay: at once, and again when it has stepped."""
         self._copy, self._turn, self._spec = create.start.copy, create.start.turn, create.spec
-        self._send, self._missed_server = send, missed_server
+        self._send, self._missed_server, self._bell_fd = send, missed_server, bell_fd
         self._cpu_s, self._children_cpu_s = cpu_s, children_cpu_s
         self._queue: deque[Inputs | Guess] = deque()
         self._rounds: Rounds | None = None  # once it has had a guess
-        self._restored_step, self._has_images = 0, False
+        self._restored_step, self._has_images, self._host = 0, False, create.start.host
+        self._trail: Trail = ()  # of the snapshot that it has restored
         self._warned_at_start: tuple[int, ...] | None = None  # until it has left initialisation
-        self._snapshot_step, self._created_s = create.start.snapshot_step, cpu_s()
+        source, self._keep_files, self._created_s = create.start.source, create.keep_files, cpu_s()
+        self._snapshot_step = max(create.start.snapshot_step, source.step if source else 0)
         self._input_sum, self._logs_sum = 0, create.start.input_sum
         self._tells_sum = self._is_held = False
         self._broke: Broke | None = None
@@ -78,7 +86,8 @@ class Stepper:
         self._caught_up: Callable[[], None] | None = caught_up
         self._held_step = 0 if create.start.moving else create.start.held_step
         self._keep_from(1)
-        self._note_progress()
+        if not self._held_step:
+            caught_up()
         self._in_setup = True
         with self._loading():
             self.group, self._in_setup = make(), False
@@ -146,6 +155,7 @@ class Stepper:
                 self._restored_step = self._snapshot_step  # so that any turn blames it, should it fail
                 self.group.restore(Path(path))
                 self._restored_step, self._has_images = self.group.step, self.group.has_images
+                self._trail = self.group.trail
                 self._keep_from(self.group.step + 1)
                 if self._has_images:
                     self._input_sum, self._tells_sum = self.group.input_sum, True
@@ -167,7 +177,7 @@ class Stepper:
 
     def _fail(self, error: ModelError, inputs: bytes) -> None:
         unit = [unit.name for unit in self._spec.units].index(error.unit)
-        consumed = digest(error.step, inputs)
+        consumed = digest(error.step, 1, inputs)
         failed = Failed(self._copy, unit, error.step, error.kind, "", consumed, self._restored_step > 0)
         failed.in_setup, failed.nan_outputs = self._in_setup, error.nan_outputs
         self._broke = Broke(failed, error.detail)
@@ -189,8 +199,11 @@ class Stepper:
                 self._restore(message.path)
             case Hold():
                 self._is_held = message.is_held
+            case Attend():
+                self._attend()
             case Save():
-                self._save(Path(message.path))
+                self._send(saved := self._save(Path(message.path)))
+                self._tells_sum |= saved.step is not None and self.group.has_images
 
     def _exchange(self, exchange: Exchange) -> None:
         try:
@@ -214,7 +227,8 @@ class Stepper:
         first, end = self._outputs.first, self._outputs.end
         window_steps = self._rounds.windows.window_steps if self._rounds else 0
         origin = self._has_images, not self.group.purity_problem, self._warned_at_start
-        self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step, window_steps, *origin))
+        steps = first - 1, end - 1, self._restored_step, window_steps
+        self._send(Attached(self._copy, turn, *steps, *origin, trail=self._trail))
         most = _RESEND_BYTES // max(self._spec.output_cells * CELL_BYTES, 1) + 1
         while first < end:
             # A block is checked only whole, so small ones first let saving go on while other groups catch up.
@@ -222,7 +236,7 @@ class Stepper:
             count = min(end - first, most, graded)
             if first <= failed_step:
                 count = min(count, max(failed_step - first, 1))
-            consumed = digest(first, self._inputs.get(first, count))
+            consumed = digest(first, count, self._inputs.get(first, count))
             rows = pack_rows(count, self._outputs.get(first, count))
             warned = pack(self._warned.get(first, count))
             self._send_rows(Outputs(self._copy, turn, first, count, rows, consumed, 0.0, False, warned))
@@ -234,16 +248,27 @@ class Stepper:
         outputs.is_pure = not self.group.purity_problem
         self._send(outputs)
 
-    def _save(self, path: Path) -> None:
+    def _save(self, path: Path) -> Saved:
         """Copies of this process are asked for the states, so a failure costs only the snapshot."""
         began_s, step, size_bytes, problem = self._cpu_s() + self._children_cpu_s(), None, 0, ""
-        if not (self._broke or self.group.has_ended):
-            self.group.input_sum, self._tells_sum = self._input_sum, self.group.has_images
+        trail = went_on(self._trail, self._restored_step, self._host)
+        if not (self._broke or self.group.has_ended) and len(trail) < MOST_LEGS:
+            self.group.input_sum, self.group.trail = self._input_sum, trail
             try:
                 size_bytes, step = self.group.save(path), self.group.step
             except (Unsaved, OSError) as error:
                 problem = str(error)
-        self._send(Saved(step, size_bytes, self._cpu_s() + self._children_cpu_s() - began_s, problem))
+        return Saved(step, size_bytes, self._cpu_s() + self._children_cpu_s() - began_s, problem)
+
+    def _steps_to_keep(self) -> int:
+        """Until the next whose state is kept."""
+        done = self._outputs.end - 1
+        return min((step - done for step in self._keep_files if step > done), default=limits.STEPS)
+
+    def _keep_state(self) -> None:
+        step = self._outputs.end - 1
+        if step in self._keep_files and self._save(Path(self._keep_files[step])).step is not None:
+            self._send(Kept(self._copy, step, not self.group.purity_problem))
 
     @property
     def idle(self) -> bool:
@@ -291,7 +316,7 @@ class Stepper:
         block.rows = unpack_rows(self._spec.input_cells, block.count, block.rows)  # at its first slice
         inputs = memoryview(block.rows)[taken * row_bytes :]
         began_s = self._cpu_s()
-        count, rows = self.group.advance(inputs, block.count - taken, _SLICE_S)
+        count, rows = self.group.advance(inputs, min(block.count - taken, self._steps_to_keep()), _SLICE_S)
         cpu_s = self._cpu_s() - began_s
         failure, bits = self.group.failure, self.group.warned
         if missed := self._missed_server(first):  # the model may have gone on, but those steps do not count
@@ -300,35 +325,57 @@ class Stepper:
             bits = {unit: kept for unit, steps in bits.items() if (kept := steps % (1 << count))}
         if count:
             self._step_cost_s = cpu_s / count
-            consumed = block.rows if count == block.count else bytes(inputs[: count * row_bytes])
-            if not self._add_up(first, count, consumed):
-                return
             self._inputs.keep(block.stored_step + 1)
             self._outputs.keep(block.stored_step + 1)
-            self._inputs.put(first, count, consumed)
-            self._outputs.put(first, count, rows)
-            warned = None
-            if bits:
-                self._warned.keep(self._outputs.first)
-                self._warned.put(first, count, bits)
-                self._send_warning_texts()
-                warned = pack(bits)
-            rows = rows if block.bulk else pack_rows(count, rows)  # the agent takes a fingerprint of those
-            self._send_rows(
-                Outputs(
-                    self._copy,
-                    self._turn,
-                    first,
-                    count,
-                    rows,
-                    digest(first, consumed),
-                    cpu_s,
-                    block.bulk,
-                    warned,
-                    self._input_sum if self._tells_sum else None,
-                )
-            )
+            consumed = block.rows if count == block.count else bytes(inputs[: count * row_bytes])
+            if not self._keep(count, consumed, rows):
+                return
+            if not failure:
+                self._keep_state()
+            self._answer(count, consumed, rows, bits, cpu_s, block.bulk)
         if failure:
             self._fail(failure, bytes(inputs[count * row_bytes : (count + 1) * row_bytes]))
         elif taken + count == block.count and self._queue:
             self._queue.popleft()
+
+    def _keep(self, count: int, consumed: bytes, rows: bytes) -> bool:
+        """Of the steps that it has just taken. False if they have failed the copy."""
+        first = self._outputs.end
+        if is_sound := self._add_up(first, count, consumed):
+            self._inputs.put(first, count, consumed)
+            self._outputs.put(first, count, rows)
+        return is_sound
+
+    def _answer(
+        self, count: int, consumed: bytes, rows: bytes, bits: dict[int, int], cpu_s: float, is_brief: bool
+    ) -> None:
+        """For the last steps that it has kept."""
+        first, warned = self._outputs.end - count, None
+        if bits:
+            self._warned.keep(self._outputs.first)
+            self._warned.put(first, count, bits)
+            self._send_warning_texts()
+            warned = pack(bits)
+        rows = rows if is_brief else pack_rows(count, rows)  # the agent takes a fingerprint of those
+        block = first, count, rows, digest(first, count, consumed)
+        input_sum = self._input_sum if self._tells_sum else None
+        self._send_rows(Outputs(self._copy, self._turn, *block, cpu_s, is_brief, warned, input_sum))
+
+    def _attend(self) -> None:
+        """The agent passes on those rows unseen. So an image must first have been checked against the log."""
+        group, first = self.group, self._outputs.end
+        is_unchecked = self._has_images and self._logs_sum and self._logs_sum[0] >= first
+        is_busy = self._broke or self._queue or self._caught_up
+        attended = None
+        if isinstance(group, ContainedGroup) and not (is_unchecked or is_busy):
+            attended = group.attend(self._bell_fd, self._steps_to_keep() - 1)
+        inputs, outputs, count, told = attended or (b"", b"", 0, 0)
+        input_bytes, output_bytes = self._spec.input_cells * CELL_BYTES, self._spec.output_cells * CELL_BYTES
+        self._keep(count, inputs[: count * input_bytes], outputs)
+        self._send(Left(self._outputs.end - 1))
+        if told < count:
+            last = inputs[told * input_bytes : count * input_bytes], outputs[told * output_bytes :]
+            bits = {unit: steps >> told for unit, steps in group.warned.items()}
+            self._answer(count - told, *last, bits, self._step_cost_s, False)
+        if attended and group.failure:
+            self._fail(group.failure, inputs[count * input_bytes :])

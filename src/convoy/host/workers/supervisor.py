@@ -8,9 +8,11 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
+from functools import lru_cache, partial
 from itertools import count
 from pathlib import Path
 
@@ -18,9 +20,13 @@ import msgspec
 
 from convoy.fmi.run import progress
 from convoy.fmi.sandbox import child_programs, environment, full_disks, trouble
-from convoy.host.base.io_interface import DISK_FULL, WorkerEvents
+from convoy.host._native import Mailbox
+from convoy.host.base.io_interface import DISK_FULL, Passed, WorkerEvents
 from convoy.host.base.worker_messages import OUTPUT, Create, FromWorker, Reader, ToWorker, frame
+from convoy.host.workers.mailroom import Mailroom
 from convoy.host.workers.orders import Ending, Order
+from convoy.host.workers.post import Post
+from convoy.scenario.model.plan import GroupSpec
 from convoy.vault.access import discard, remove
 from convoy.wire.link.background import Background
 
@@ -32,9 +38,15 @@ _TAIL_BYTES = 8000
 _READ_BYTES = 256 << 10
 _MOST_DYING = 64  # a killed worker keeps its memory for as long as it waits for the disk
 _DYING_POLL_S = 0.1
-_LEFT_S = 0.5  # at most so long, another copy may take over the files of an ended one
+_LEFT_S = 2.0  # for so long, another copy may take over the files of an ended one
 _SHORTAGE_POLL_S = 0.2
 _SHORTAGE_S = 3.0  # a worker waits this long for files to open; then another host may try
+
+
+@lru_cache(1)
+def _memory_kills_in(second: int) -> int | None:
+    """It is dear to read. An earlier count can only make a worker seem to have lacked memory."""
+    return trouble.memory_kills()
 
 
 class Process(asyncio.Protocol):
@@ -47,13 +59,14 @@ class Process(asyncio.Protocol):
         self._events: WorkerEvents | None = events
         self._reader: Reader[FromWorker] = Reader(_DECODER)
         self._early: list[bytes] = []
+        self._post, self._copy = Post(self._write), ""
         self._transport: asyncio.Transport | None = None
         self._has_folder = False  # known once it has spoken or ended
         self._has_ended = False
         self._shared_paths: list[str] = []
         self._units = 0
         self._cpu_shares: list[float] = []
-        self._memory_kills = trouble.memory_kills()
+        self._memory_kills = _memory_kills_in(int(time.monotonic()))
         self._gone: Callable[[], None] = lambda: None
         self.order = Order(number, str(folder), is_contained=events.has_images)
         self.progress_fd: int | None = None  # until the agent has one to spare
@@ -72,13 +85,39 @@ class Process(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._has_folder = True
-        if (messages := self._reader.feed(data)) and self._events:
+        if self._events and (messages := self._post.hear(self._reader.feed(data))):
             self._events.answered(messages)
+
+    def take_rows(self) -> None:
+        """Its runner has rung."""
+        if self._events and self._post.mailbox and (rows := self._post.mailbox.take()):
+            self._events.answered([*rows])
 
     def send(self, message: ToWorker) -> None:
         if type(message) is Create:
             self._units = len(message.models)
             self._shared_paths = [path for model in message.models for path in model.access.shared_paths]
+            if self.order.is_contained:
+                self._copy = message.start.copy
+                self._post.allow_mailbox(message.spec, partial(self._new_mailbox, message.spec))
+        self._post.send(message)
+
+    def _new_mailbox(self, spec: GroupSpec) -> Mailbox:
+        fd = -1 if self.progress_fd is None else self.progress_fd
+        return self._supervisor.mailroom.add(self._copy, self._number, spec, fd)
+
+    def let_pass(self, broker: str | None) -> None:
+        if mailbox := self._post.mailbox:
+            mailbox.outbox = self._supervisor.mailroom.outboxes.get(broker or "")
+
+    def passed(self) -> Passed | None:
+        tally = self._post.mailbox and self._post.mailbox.tally()
+        return Passed(*tally) if tally else None
+
+    def owes_rows(self) -> bool:
+        return self._post.owes_rows
+
+    def _write(self, message: ToWorker) -> None:
         if self._transport is None:
             self._early.append(frame(message))
         elif not self._transport.is_closing():
@@ -128,11 +167,13 @@ class Process(asyncio.Protocol):
 
     def trim_output(self) -> None:
         with suppress(OSError):
-            if (self.folder / OUTPUT).stat().st_size > _OUTPUT_BYTES:
-                os.truncate(self.folder / OUTPUT, 0)
+            if os.stat(path := f"{self.folder}/{OUTPUT}").st_size > _OUTPUT_BYTES:
+                os.truncate(path, 0)
 
     def stop(self, gone: Callable[[], None] = lambda: None) -> None:
         self._events = None
+        self._post.close()
+        self._supervisor.mailroom.remove(self._copy, self._number)
         if self._has_ended:
             gone()
             return
@@ -154,6 +195,7 @@ class Process(asyncio.Protocol):
         self._has_ended = True
         self._gone()
         self._read_last_answers()
+        self.take_rows()
         if self._met_full_disk(exit_code):
             exit_code = DISK_FULL
         if self._events:
@@ -181,12 +223,16 @@ class Supervisor:
         self._loop = asyncio.get_running_loop()
         self._numbers = count(1)
         self.processes: dict[int, Process] = {}
+        self.mailroom = Mailroom(self._take_rows)
         self._dying: set[int] = set()
-        self._left: list[Path] = []
-        self._orders: deque[tuple[bytes, socket.socket | None, int]] = deque()
+        self._orders: deque[tuple[bytes, socket.socket | None, tuple[int, ...]]] = deque()
         self._tasks = Background()
         self._is_open = False
         self._open()
+
+    def _take_rows(self, number: int) -> None:
+        if process := self.processes.get(number):
+            process.take_rows()
 
     def _open(self) -> None:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -236,7 +282,8 @@ class Supervisor:
         if not process.wanted:
             theirs.close()
             return False
-        self._order(process.order, theirs, process.progress_fd)
+        bell = [self.mailroom.bell_fd] * process.order.is_contained
+        self._order(process.order, theirs, process.progress_fd, *bell)
         return True
 
     def _end(self, number: int, exit_code: int | None) -> None:
@@ -247,33 +294,27 @@ class Supervisor:
 
     async def _remove(self, folder: Path, may_serve_again: bool) -> None:
         await self._cleared()  # the audit log may want its output
-        if not may_serve_again:
+        if may_serve_again:
+            self._loop.call_later(_LEFT_S, discard, folder)
+        else:
             discard(folder)
-            return
-        if not self._left:
-            self._loop.call_later(_LEFT_S, self._discard_left)
-        self._left.append(folder)
-
-    def _discard_left(self) -> None:
-        while self._left:
-            discard(self._left.pop())
 
     def kill(self, number: int) -> None:
         if number in self.processes and self._is_open:
             self._dying.add(number)
             self._order(Order(number))
 
-    def _order(self, order: Order, theirs: socket.socket | None = None, fd: int = -1) -> None:
-        self._orders.append((msgspec.msgpack.encode(order), theirs, fd))
+    def _order(self, order: Order, theirs: socket.socket | None = None, *fds: int) -> None:
+        self._orders.append((msgspec.msgpack.encode(order), theirs, fds))
         if len(self._orders) == 1:
             self._loop.add_writer(self._socket, self._write)
 
     def _write(self) -> None:
         with suppress(OSError):  # too many files may be on their way, or the fork server has died
             while self._orders:
-                data, theirs, fd = self._orders[0]
+                data, theirs, fds = self._orders[0]
                 if theirs:
-                    socket.send_fds(self._socket, [data], [theirs.fileno(), fd])
+                    socket.send_fds(self._socket, [data], [theirs.fileno(), *fds])
                     theirs.close()
                 else:
                     self._socket.send(data)

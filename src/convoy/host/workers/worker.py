@@ -17,6 +17,7 @@ from typing import TextIO
 import msgspec
 from msgspec.structs import replace
 
+from convoy.fmi._native import shift_addresses
 from convoy.fmi.package import checksums
 from convoy.fmi.run import progress
 from convoy.fmi.run.group import Group
@@ -45,13 +46,12 @@ from convoy.host.workers.stepper import Stepper
 from convoy.scenario.resolve import dates
 from convoy.scenario.semantics.initialisation import Care
 from convoy.text import printable
-from convoy.wire.messages.stepping import Outputs, Reading
+from convoy.wire.messages.stepping import Kept, Outputs, Reading
 
 _DECODER = msgspec.msgpack.Decoder(ToWorker)
 _READ_BYTES = 64 << 10
 _HOLD_S = 0.03  # real rows wait for the answer to a guess that is no older, as each packet is dear
 _TROUBLE_PAUSE_S = 1.0  # so that its successors do not come as fast as they can be forked
-_SHIFTS = 1021  # a prime, so that all of a copy's name counts
 _LIVE_NICENESS = 14  # so a copy that is catching up gets 7 times the CPU, and scouts a third
 
 
@@ -85,11 +85,12 @@ def run(
     output: TextIO,
     processes: UnitProcesses,
     started: Callable[[], None],
+    bell_fd: int = -1,
 ) -> int:
     """Gives an exit code. Trouble with its files is no fault of a model's."""
     try:
         try:
-            _serve(agent, progress_fd, folder, processes, started)
+            _serve(agent, progress_fd, folder, processes, started, bell_fd)
         finally:
             processes.bury_scouts()
     except Died as died:
@@ -128,16 +129,11 @@ def _await(agent: socket.socket, stepper: Stepper | None) -> bytes | None:
     return _read(agent, wait=idle)
 
 
-def _shift(message: Create) -> int:
-    """Of its runners' addresses. Each copy has its own, so that rows which depend on them differ."""
-    if not message.start.beginning:
-        return 0
-    return 1 + int.from_bytes(message.start.copy.encode()) % _SHIFTS
-
-
 def _group(message: Create, folder: Path, progress_fd: int, processes: UnitProcesses) -> Group | SplitGroup:
     models, care = message.models, (message.start.beginning or message.start).care or Care()
-    processes.is_bare, processes.shift = message.is_bare, _shift(message)
+    processes.is_bare, processes.line = message.is_bare, message.start.line
+    if not all(model.is_contained for model in models):  # or rows that follow addresses would seem to repeat
+        shift_addresses(message.start.line)
     date_days = min(model.access.date_days for model in models)
     if care.date and not dates.is_believable(care.date, date_days, time.time()):
         care = replace(care, date=None)  # so a model that reads a clock gets this host's
@@ -164,6 +160,7 @@ def _serve(
     folder: Path,
     processes: UnitProcesses,
     started: Callable[[], None],
+    bell_fd: int,
 ) -> None:
     reader: Reader[ToWorker] = Reader(_DECODER)
     outbox = bytearray()
@@ -172,7 +169,7 @@ def _serve(
 
     def create(message: Create) -> Stepper:
         def answer(reply: FromWorker) -> None:
-            if isinstance(reply, Initialised | Outputs | Reading | Saved | Broke):
+            if isinstance(reply, Initialised | Outputs | Reading | Saved | Kept | Broke):
                 full_disks.check()
             outbox.extend(frame(reply))
 
@@ -184,6 +181,7 @@ def _serve(
             lambda: _give_way(processes),
             processes.savers_cpu_s,
             processes.missed_server,
+            bell_fd,
         )
 
     def send() -> None:

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 
+from convoy.master import inheritance
 from convoy.master.copies import failure, losses
 from convoy.master.copies.copy import Copy, Slot, Suspicion
 from convoy.master.copies.differences import Differences
@@ -13,7 +14,7 @@ from convoy.master.copies.supervisor import CopySupervisor
 from convoy.master.copies.table import ACTIONS, Action, Event, Role
 from convoy.master.exact.marks import Stage
 from convoy.master.exact.run import ExactRun, Failure, Inconsistent
-from convoy.master.runlog import Difference
+from convoy.master.runlog import Difference, Inherited
 from convoy.master.surroundings import Clock
 from convoy.wire.formats.records import Job
 
@@ -36,8 +37,9 @@ class Blame:
     def __init__(
         self, exact: ExactRun, roster: Roster, supervisor: CopySupervisor, differences: Differences,
         seconds: Seconds, clock: Clock, fail_now: Callable[[str], None], written_step: Callable[[], int],
-        job: Job,
+        job: Job, inherited: Inherited | None,
     ) -> None:  # fmt: skip
+        self._inherited = inherited
         self._differences = differences
         self._exact = exact
         self._roster = roster
@@ -82,6 +84,10 @@ class Blame:
         """Raises Inconsistent, Outvoted or Deadlocked if the run must act as a whole."""
         supervisor, slot = self._supervisor, copy.slot
         slot.history.last_reference, slot.history.last_kind = mishap.reference, mishap.kind
+        if self._inherited and inheritance.disputes(self._inherited, copy, mishap):
+            unit = slot.marks.units[failure.culprit(slot.marks, mishap)]
+            self._inherited.why = f"{unit} did not give the same at step {mishap.step:,}"
+            raise Outvoted
         is_witness = self._note_witness(copy, mishap)
         if mishap.event is Event.TROUBLE and slot.history.suspicion:
             slot.history.suspicion.excused = True
@@ -100,7 +106,7 @@ class Blame:
             case Action.REPLAY:
                 self._doubt_snapshot(copy, mishap)
             case Action.FROM_0:
-                slot.history.replays = True
+                slot.history.replays = slot.history.turned_impure = True
                 supervisor.drop(copy)
             case Action.VOTE | Action.REWIND if copy.moved:
                 self._seconds.note_unlike(copy)
@@ -115,7 +121,9 @@ class Blame:
 
     def _doubt_snapshot(self, copy: Copy, mishap: Mishap) -> None:
         slot, history = copy.slot, copy.slot.history
-        if mishap.kind == "load" and self._roster.image_step(slot):
+        if mishap.kind == "load" and copy.source:  # as when another build of Convoy has kept it
+            self._roster.keeps.forget(copy)
+        elif mishap.kind == "load" and self._roster.image_step(slot):
             # That host could not use it, which says nothing of later images.
             history.replays |= copy.role is Role.WORKING
             if copy.role is Role.SECOND:
@@ -124,6 +132,8 @@ class Blame:
             history.image_failed_step = mishap.step  # it may only have been paused, or killed
         else:
             history.suspicion = Suspicion(mishap.step, self._clock.now_s)
+        if copy.role is Role.WORKING and mishap.kind in _PASSING and mishap.step > slot.marks.real:
+            self._supervisor.note_second_try(slot)
         self._supervisor.drop(copy)
 
     def _note_witness(self, copy: Copy, mishap: Mishap) -> bool:
@@ -136,12 +146,12 @@ class Blame:
 
     def _vote(self, copy: Copy, mishap: Mishap) -> None:
         slot, marks = copy.slot, copy.slot.marks
-        difference = self._differences.note(copy, mishap, failure.culprit(marks, mishap))
+        difference = self._differences.note(
+            copy, mishap, failure.culprit(marks, mishap), self._written_step()
+        )
         self._exact.discount_twin(marks)
         if slot.interim and slot.interim is not copy:
             self._roster.release(slot.interim)
-        if difference.verdict == "upheld" and difference.step <= self._written_step():
-            difference.verdict = "model"
         if difference.verdict and self._supervisor.has_trusted_an_image(slot, difference.step):
             self._supervisor.distrust_snapshots(slot, difference.unit)
         if difference.verdict == "upheld":
@@ -160,7 +170,7 @@ class Blame:
 
     def _condemn(self, difference: Difference) -> None:
         marks, step = self._roster.slots[difference.group].marks, difference.step
-        kind = "warns" if difference.in_warning else "differs"
+        kind = "warns" if difference.in_warning else "disputed" if difference.is_between_hosts else "differs"
         sentence = failure.describe(marks, Mishap(Event.DIFFERED, kind, difference.unit or 0, step)).sentence
         sentence += (
             failure.VARYING_WARNINGS if difference.in_warning else self._other_cause or failure.MODEL_OR_HOST
@@ -221,6 +231,7 @@ class Blame:
         self._supervisor.note_change()
         for slot in slots:
             self._roster.input_sums.rewind(slot.marks.index)
+            self._roster.keeps.rewind(slot)
             if slot.successor:
                 self._supervisor.drop(slot.successor)
             if slot.working and slot.working.is_connected:  # any other is attached when its host is back
@@ -232,6 +243,7 @@ class Blame:
         for marks in stage.groups:
             slot = self._roster.slots[marks.index]
             self._roster.input_sums.rewind(marks.index)
+            self._roster.keeps.rewind(slot)
             slot.history.crashes.clear()  # they may have come of wrong inputs
             slot.history.crashed_by_step = 0
             spoilt = slot.second if slot.second and is_ahead(slot.second) else None

@@ -5,14 +5,15 @@ from __future__ import annotations
 from collections import Counter, deque
 from dataclasses import dataclass, field
 
-from convoy.master.copies.ageing import Ageing
+from convoy.master.copies.ageing import Ageing, Waits
 from convoy.master.copies.table import Role
-from convoy.master.exact.marks import TWIN, Marks
+from convoy.master.exact.marks import TWIN, UNLIMITED, Marks
 from convoy.master.exact.sheet import Past
 from convoy.master.placement.host import Host
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Group
-from convoy.wire.messages.stepping import Outlook, Outputs
+from convoy.wire.formats.trails import Trail
+from convoy.wire.messages.stepping import FromKept, Outlook, Outputs
 
 
 @dataclass(slots=True)
@@ -46,12 +47,17 @@ class Copy:
     stream: Stream
     line: int  # whose snapshots it may restore, and adds to
     outlook: Outlook | None = None  # its host's latest word on its cost
+    is_worth_moving: bool = False  # by that
     may_restore: bool = False
+    source: FromKept | None = None  # that it was offered
     restored_step: int | None = None  # None until it has been created
+    trail: Trail = ()  # likewise empty
     from_image: bool = False
     is_pure: bool = False  # nothing but its inputs has reached it since step 0, through any image
     is_twin: bool = False  # of an interim copy: it began at an image of the working copy
     apart_s: float = 0.0  # it takes no step again sooner after the first time: see `ageing`
+    waits: Waits = field(default_factory=Waits)  # likewise, in the rows that it has repeated
+    has_shared_a_wait: bool = False  # so it has no more votes
     level_s: float = float("-inf")  # of a second copy: when it was last sent all that it may take
     stood_in_step: int = 0  # of a working copy: how far it had come as the second one
     is_queued: bool = False  # of a second copy: its host has not granted its place yet...
@@ -72,6 +78,10 @@ class Copy:
     def vote(self) -> int:
         """The line for which its rows count."""
         return TWIN if self.is_twin else self.line
+
+    def likely_trail(self, step: int) -> Trail:
+        """Until it has said where it began, the steps before this one pass for those of a host of its own."""
+        return self.trail or ((self.name, 0),) * bool(step) + ((self.host.name, step),)
 
     def nearness(self, host: Host) -> int:
         """How much a partner on that host would have in common with it: 2 on its own, and 0 if nothing.
@@ -123,6 +133,7 @@ class History:
     crashed_by_step: int = 0  # its worker last crashed between calls, having come so far
     image_failed_step: int = 0  # a copy from an image has failed there, and was given another try
     replays: bool = False  # its next copy must begin at step 0, until one has caught up
+    turned_impure: bool = False  # likewise, and no second copy from an image may stand in: it would too
     is_open: bool = False  # it has tried to reach outside its runner, so its copies get none
     suspicion: Suspicion | None = None
     trouble: str | None = None  # why its last replay could not be done, until one has caught up
@@ -133,11 +144,15 @@ class Seconding:
     """What has befallen a group's second copies under this master."""
 
     retry_s: float = 0.0  # it gets no other before this
+    resting_s: float = 0.0  # nor before this or the last row, after it gave up a seat or shared a wait
+    again_s: float = 0.0  # what `resting_s` becomes after the next shared wait
     twin_s: float = 0.0  # and no twin before this
     parting_s: float = 0.0  # and no host is sought before this to part it from the working copy
     queued_s: float = 0.0  # since when they have waited for a place, or 0
     losses: int = 0
     lost_on: Counter[Host] = field(default_factory=Counter)
+    # By host and session: how many it has lost since one got further there. See `voters`.
+    failed_on: Counter[tuple[Host, int]] = field(default_factory=Counter)
     lost_at_step: int = 0  # the furthest that one of those came
     trouble: str | None = None  # why they keep being lost, until one gets further
     unlike: list[Group] = field(default_factory=list)  # the group on platforms that gave other rows
@@ -158,15 +173,14 @@ class Slot:
     gave_room: bool = False  # its working copy was ended for the second's sake, and has no heir yet
     is_impure: bool = False  # something other than its inputs has reached it, so no image is unbroken
     started_s: float = 0.0  # the latest time at which a copy that a new one must be kept apart from began
-    # By host and line: the last new row that it gave there. Until that is repeated, it has had its vote.
-    givers: dict[tuple[str, int], int] = field(default_factory=dict)
-    outvoted_hosts: set[str] = field(default_factory=set)  # on which one of its copies has lost a vote
     last_host: str | None = None  # of its working copy
     outlook: Outlook | None = None  # the last of any working copy
     history: History = field(default_factory=History)
     needs: tuple[tuple[int, ...], ...] | None = None  # of its first working copy; see Attached
     seconding: Seconding = field(default_factory=Seconding)
     ageing: Ageing = field(default_factory=Ageing)  # of its real rows
+    waits: Waits = field(default_factory=Waits)  # likewise
+    warnings_step: int = UNLIMITED  # in a branch, only its copies know which later steps have warned
     cpu_s: float = 0.0
     timed_steps: int = 0
     step_bytes: int = field(init=False)  # of an input row and an output row
@@ -180,24 +194,26 @@ class Slot:
         """Of its real units, or 0 until they have been timed."""
         return self.cpu_s / max(self.timed_steps, 1)
 
-    def rival_hosts(self, line: int) -> set[str]:
-        """Those on which a copy of this line would only confirm the same host's rows."""
-        hosts = {
-            host for (host, own), step in self.givers.items() if own != line and step > self.marks.repeated
-        }
-        return hosts | ({self.working.host.name} if self.working and self.working.line != line else set())
+    def trusts_twin_on(self, host: Host, step: int) -> bool:
+        """A twin may confirm its own host's row only where no other host could have had its image."""
+        votes = self.marks.votes
+        is_own = host.name == self.last_host or host.name in votes.givers(step)
+        return not (is_own and host.offer.shares_vault) or host.name == votes.only
 
-    def shunned(self, candidates: list[Host]) -> Counter[Host]:
-        """For a new working copy. No number of losses or full hosts outweighs wrong rows."""
-        return self.history.lost_on + Counter({h: 1000 for h in candidates if h.name in self.outvoted_hosts})
+    @property
+    def lines(self) -> tuple[int, int]:
+        return self.working_line, self.second_line
 
     def swap_lines(self) -> None:
         self.working_line, self.second_line = self.second_line, self.working_line
 
     def renew_line(self, copy: Copy) -> None:
         """Whatever replaces this copy begins at step 0, and never sees a snapshot of its line."""
-        new = max(self.working_line, self.second_line) + 1
         if copy.line == self.second_line:
-            self.second_line = new
+            self.second_line = self.new_line
         elif copy.role is Role.WORKING:
-            self.working_line = new
+            self.working_line = self.new_line
+
+    @property
+    def new_line(self) -> int:
+        return max(self.working_line, self.second_line) + 1

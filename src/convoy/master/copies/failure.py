@@ -4,6 +4,7 @@ from convoy.master.copies.copy import Copy
 from convoy.master.copies.mishaps import Mishap
 from convoy.master.exact.marks import Marks
 from convoy.master.exact.run import Failure
+from convoy.scenario.model import own_models
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.initialisation import MISSED_STOP
 from convoy.text import listed, printable, quoted
@@ -26,6 +27,7 @@ _DEEDS = {
     "killed": "was killed each time that it was rebuilt, perhaps for want of memory,",
     "hung": "hung, and did so again when rebuilt,",
     "differs": "does not repeat itself: when rebuilt, it did not do as it had done before",
+    "disputed": "gave other rows on one host than on another",
     "warns": "does not repeat itself: when rebuilt, it warned in other steps than before, first",
 }
 _UNSOLVED = {  # why Convoy's solver gave up
@@ -82,6 +84,8 @@ def _sentence(marks: Marks, mishap: Mishap, deed: str) -> str:
 def _lookup(marks: Marks, reference: str) -> str:
     if not reference:
         return ""
+    if own_models.is_own(marks.group.supplier):
+        return " Its log went to the program that hosted it."
     return f" {marks.group.supplier} can look up the details under reference {printable(reference[:64])}."
 
 

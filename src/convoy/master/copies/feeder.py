@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from convoy.master.copies import ageing
 from convoy.master.copies.copy import Copy
 from convoy.master.copies.failure import unit_of_cell
 from convoy.master.copies.table import Role
@@ -78,7 +79,13 @@ class Feeder:
         if (unit := self._warnings.difference_at_start(marks.index, attached)) is not None:
             raise Differs(0, unit, b"warning of unit %d" % unit, in_warning=True)
         # It has checked row 0, and it forgets a later row only after a master has compared it.
-        self._exact.note_given(marks, copy.vote, stream.done)
+        self._vote(copy, stream.done)
+        copy.waits.heard_s = copy.waits.heard_s or self._clock.now_s
+
+    def _vote(self, copy: Copy, last: int) -> None:
+        is_partial = copy.is_twin and not copy.slot.trusts_twin_on(copy.host, last)
+        if not (is_partial or copy.has_shared_a_wait):
+            self._exact.note_given(copy.slot.marks, copy.vote, (copy.trail, last))
 
     def puts_aside(self, copy: Copy, outputs: Outputs) -> bool:
         """A new master may hear a second copy before the working one. True if this block must wait."""
@@ -115,11 +122,17 @@ class Feeder:
             exact.take(marks, count, rows, outputs.digest)
             self._warnings.take(marks.index, outputs)
             slot.ageing.note(marks.real, self._clock.now_s)
-            slot.givers[copy.host.name, copy.line] = last
+            slot.waits.note(first - 1, outputs.cpu_s, self._clock.now_s, has_own_pace=True)
         else:
+            if copy.apart_s:  # for every block, or a long replay would pass for a wait
+                copy.waits.note(first - 1, outputs.cpu_s, self._clock.now_s)
+            if copy.apart_s and last > marks.given.get(copy.vote, -1):
+                copy.has_shared_a_wait |= slot.waits.were_shared(copy.waits, copy.placed_s, last)
+                if copy.restored_step and not slot.waits.allow_restore(copy.restored_step, marks.agreed):
+                    copy.has_shared_a_wait = True
             self._compare(copy, outputs, rows)
         stream.done = last
-        exact.note_given(marks, copy.vote, last)
+        self._vote(copy, last)
 
     def _compare(self, copy: Copy, outputs: Outputs, rows: bytes) -> None:
         exact, marks, first = self._exact, copy.slot.marks, outputs.first_step
@@ -136,8 +149,9 @@ class Feeder:
             found.append(Differs(*warning, b"warning of unit %d" % warning[1], in_warning=True))
         if found:
             earliest = min(found, key=lambda each: each.step)
-            exact.note_given(marks, copy.vote, earliest.step - 1)
+            self._vote(copy, earliest.step - 1)
             raise earliest
+        self._warnings.take_repeated(marks.index, outputs)
 
     def _aged_limit(self, copy: Copy, limit: int) -> int:
         """Only steps that would give its line a new vote are held back."""
@@ -194,18 +208,28 @@ class Feeder:
         stream = copy.stream
         gap_s = _TELL_S if stream.sent >= self._exact.end_step else _STALLED_TELL_S
         is_due = stream.attached and self._clock.now_s >= stream.told_s + gap_s
-        if is_due and stream.told_step < self._snapshot_step(copy) and stream.done < self._exact.end_step:
+        if is_due and stream.told_step < self.snapshot_step(copy) and stream.done < self._exact.end_step:
             self._send(copy, stream.sent + 1, 0, b"")
 
-    def _snapshot_step(self, copy: Copy) -> int:
+    def is_routine(self, copy: Copy) -> bool:
+        """Whether a working copy would now simply be fed whatever its inputs allow."""
+        stream, marks = copy.stream, copy.slot.marks
+        is_level = stream.attached and stream.taken <= stream.done == marks.real == marks.proven
+        is_held_back = stream.bulk or copy.host.backlogged or copy.slot.history.crashed_by_step > marks.real
+        return is_level and not is_held_back and copy.is_connected
+
+    def forgettable_step(self, copy: Copy) -> int:
+        return min(self._exact.stored_step, copy.stream.done, copy.slot.warnings_step)
+
+    def snapshot_step(self, copy: Copy) -> int:
         """The vault keeps only a line's newest snapshots, and a twin needs one that two copies agree on."""
-        step = min(self._exact.stored_step, copy.stream.done)
-        return step if copy.slot.is_alone else min(step, copy.slot.marks.agreed)
+        step = self.forgettable_step(copy)
+        step = step if copy.slot.is_alone else min(step, copy.slot.marks.agreed)
+        return ageing.storable_step(step) if copy.apart_s else step
 
     def _send(self, copy: Copy, first: int, count: int, rows: bytes) -> None:
-        stream = copy.stream
-        forgettable = min(self._exact.stored_step, stream.done)
-        stream.told_step, stream.told_s = self._snapshot_step(copy), self._clock.now_s
+        stream, forgettable = copy.stream, self.forgettable_step(copy)
+        stream.told_step, stream.told_s = self.snapshot_step(copy), self._clock.now_s
         inputs = Inputs(
             copy.name, stream.turn, first, count, rows, forgettable, stream.bulk, stream.told_step
         )

@@ -56,13 +56,14 @@ def shun(slot: Slot, host: Host, now_s: float) -> None:
 
 def candidates(slot: Slot, hosts: Hosts, now_s: float) -> list[Host]:
     avoid = {host for host, until_s in slot.history.shunned.items() if until_s > now_s}
-    return hosts.candidates(slot.marks.group, avoid)
+    return hosts.candidates(slot.marks.group, avoid | slot.marks.votes.barred)
 
 
 def last_resort(slot: Slot, hosts: Hosts, now_s: float) -> list[Host]:
     """A draining host finishes the groups that it had, if no other would take them."""
     group, name = slot.marks.group, slot.last_host or ""
-    if hosts.would_take(group) or slot.history.shunned.get(name, now_s) > now_s:
+    barred = slot.marks.votes.barred
+    if name in barred or hosts.would_take(group, barred) or slot.history.shunned.get(name, now_s) > now_s:
         return []
     last = (host for host in hosts.by_supplier[group.supplier] if host.name == name)
     return [host for host in last if host.reachable and host.runs(group) and not host.load.disk_failed]

@@ -7,11 +7,13 @@ from dataclasses import dataclass, field
 from convoy.master.copies.ageing import APART_S, FURTHER_APART_S
 from convoy.master.copies.copy import Copy, Slot, Stream
 from convoy.master.copies.input_sums import InputSums
+from convoy.master.copies.keeps import Keeps
 from convoy.master.copies.table import Role
 from convoy.master.drafts import StoredRows
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import Past
 from convoy.master.placement.admission import Rank
+from convoy.master.placement.dealing import DEALT_S
 from convoy.master.placement.host import Host
 from convoy.master.runlog import Place, RunLog
 from convoy.master.surroundings import Surroundings
@@ -42,10 +44,6 @@ def run_of(copy: str) -> str:
     return copy.rpartition(".")[0]
 
 
-def _lines(slot: Slot) -> tuple[int, ...]:
-    return slot.working_line, slot.second_line
-
-
 @dataclass(slots=True)
 class _Held:
     """A copy's Start, and any messages after it."""
@@ -71,6 +69,7 @@ class Roster:
         """`routes` has the copies of all the broker's runs by name, and is kept up to date."""
         self.slots = [Slot(marks) for marks in exact.groups]
         self.input_sums = InputSums(log)
+        self.keeps = Keeps(job, log, self.slots, around)
         self.rank: Rank = -job.priority, job.submitted_at, job.id.zfill(_ID_WIDTH)
         self.on_turn_end: Callable[[Slot], None] = lambda slot: None  # of a working copy
         self._job = job
@@ -95,8 +94,11 @@ class Roster:
         if isinstance(message, Start):
             if copy in self._planned and not copy.moved:  # no record names those
                 self._held[copy] = _Held()
-            message.is_open, message.line = copy.slot.history.is_open, copy.line
+            message.is_open, message.line, message.host = copy.slot.history.is_open, copy.line, copy.host.name
             message.needs_origin = not copy.slot.outlook or copy.slot.outlook.needs_origin
+            if not (copy.is_twin or copy.moved):
+                message.save_steps, message.unasked_steps = self._job.save_steps, self._job.unasked_steps
+            message.source = copy.source
             if message.snapshot_step:
                 message.input_sum = self.input_sums.written.get(copy.slot.marks.index)
         if held := self._held.get(copy):
@@ -161,7 +163,7 @@ class Roster:
         return copy
 
     def attach(self, copy: Copy, failed_step: int = 0) -> None:
-        forgettable = max(min(self._exact.stored_step, copy.stream.done), 0)
+        forgettable = max(min(self._exact.stored_step, copy.stream.done, copy.slot.warnings_step), 0)
         self._end_turn(copy)
         copy.stream = self._stream(copy.slot, copy.host.session, next(self._numbers))
         turn, held_step = copy.stream.turn, copy.slot.marks.real
@@ -237,7 +239,7 @@ class Roster:
         due = [copy for copy, written in self._retired.items() if written and written <= index]
         for copy in due:
             is_done = self._exact.is_complete and copy.slot.marks.repeated >= self._exact.end_step
-            self.release(copy, spent_lines=_lines(copy.slot) * is_done)
+            self.release(copy, spent_lines=copy.slot.lines * is_done)
         return due
 
     def image_step(self, slot: Slot) -> int:
@@ -250,6 +252,14 @@ class Roster:
     def last_host(self, slot: Slot) -> Host | None:
         """Of the group's working copy, even if that is gone."""
         return self._around.hosts.get(slot.last_host, slot.marks.group.supplier) if slot.last_host else None
+
+    def wished_host(self, slot: Slot, role: Role, is_first_try: bool = True) -> str:
+        """The one that alone has its line's kept state, or else the one that was dealt. It may be empty."""
+        job, is_second = self._job, role is Role.SECOND
+        dealt = job.second_hosts if is_second else job.first_hosts
+        is_dealt = dealt and is_first_try and self._around.clock.unix_s < job.submitted_at + DEALT_S
+        home = self.keeps.home(slot, slot.second_line if is_second else slot.working_line)
+        return home or (dealt[slot.marks.index] if is_dealt else "")
 
     def apart_s(self, copy: Copy) -> float:
         """How long after a step was first taken the copy may take it again: see `ageing`."""
@@ -269,7 +279,7 @@ class Roster:
     def release_all(self, forgets_snapshots: bool = False, run_over: bool = False) -> None:
         for copy in list(self._copies.values()):
             self._drop(copy)
-            spent_lines = _lines(copy.slot) * (forgets_snapshots or run_over)
+            spent_lines = copy.slot.lines * (forgets_snapshots or run_over)
             self.send(copy, Release(copy.name, self._epoch, run_over, False, spent_lines))
 
     def detach_all(self) -> None:

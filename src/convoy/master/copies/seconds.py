@@ -1,8 +1,8 @@
 """Keeps a second copy of every group, which gives its rows again so that they can be saved.
 
-It starts at row 0, on another host where there is one, has no scouts, and takes only released rows. A group
-that may have only one instance is *alone*: its rows become drafts, and its second copy follows when there is
-room, at the latest in the working copy's place after the last step.
+It starts at row 0, has no scouts, and takes only released rows. It goes to a host whose vote those rows lack,
+however long it must wait there. A group that may have only one instance is *alone*: its rows become drafts,
+and its second copy follows when there is room, at the latest after the last step.
 
 While a new second copy replays, an *interim* one can keep saving going. That is the old second copy, if it is
 only leaving its host. Or it is a twin: a copy of a pure working copy, from an image at a step that two copies
@@ -15,11 +15,12 @@ the run all the same, and other rows count only against those platforms.
 from collections import Counter
 from collections.abc import Callable
 
-from convoy.master.copies import failure
+from convoy.master.copies import failure, losses, voters
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.feeder import Feeder
 from convoy.master.copies.mishaps import Mishap
+from convoy.master.copies.pairing import Pairing
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Event, Role
 from convoy.master.exact.marks import Stage
@@ -34,12 +35,11 @@ from convoy.wire.formats.records import Job
 from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS, Start
 
 _REST_S, _BLOCK_STEPS = 0.5, 4096  # between its blocks, each an exchange, unless so many steps wait
-_TRIES_ELSEWHERE = 3  # on each other host, before it shares the working copy's
-_MAKE_ROOM_S = 1.0  # after the last step, the working copy ends once its second has waited so long
+_MAKE_ROOM_S = 1.0  # after the last step, a run's spare copies end once a second one has waited so long
 _ELSEWHERE_S = 5.0  # and another host is asked after this
-_OVERDRAWN_S = 20.0  # seats that are overdrawn for so long are beyond a lowered limit
 _LONGEST_RETRY_S = 5.0
 _TROUBLE_FROM_LOSSES = 3
+_RESTS_A_REPLAY = 4
 _TWIN_FROM_S = 1.0  # of CPU that a second copy has yet to replay
 _TWIN_AGAIN_S = 10.0
 _LEAVING_S = 60.0  # a draining host keeps an interim copy no longer
@@ -61,6 +61,7 @@ class Seconds:
         self._seating, self._seats = around.seating, around.seats
         self._exchange = exchange
         self._differences = differences
+        self.pairing = Pairing(exact, around.hosts, differences)
         # How far these have come under earlier masters may not be on record.
         self._inherited_lines = {
             s: (s.working_line, s.second_line) for s in roster.slots if exact.stored_step > 0
@@ -103,46 +104,81 @@ class Seconds:
         )
 
     def needs_host(self, slot: Slot) -> bool:
-        """Whether a draining host must keep the working copy, lest it stop before it has run the second.
-
-        Beyond a lowered limit, only that copy's own seats can serve. `_tend_queued` frees them when it may.
-        """
+        """Whether a draining host must keep the working copy, lest it stop before it has run the second."""
         group, second = slot.marks.group, slot.second
         if slot.marks.repeated >= self._exact.end_step:
             return False
         if self._exact.is_computed and slot.working and slot.working.host.rations(group):
-            return second is None or second.is_queued
+            return second is None or second.is_queued  # lest another run get its seat
         return second is None and not self._hosts.would_take(group)
 
     def stand_in(self, slot: Slot) -> Copy | None:
         """The second copy, if it could do the working copy's job."""
         copy = slot.second
-        if not copy or copy.moved or not copy.is_unbroken or copy.host.load.draining:
+        if (
+            not copy
+            or copy.moved
+            or copy.has_shared_a_wait
+            or not copy.is_unbroken
+            or copy.host.load.draining
+        ):
             return None
         return copy if copy.host.reachable and copy.stream.attached and copy.is_connected else None
+
+    # Votes
+
+    def _review_voters(self, slot: Slot) -> None:
+        only = voters.only(slot, self._hosts)
+        self._exact.note_only_host(slot.marks, None if only and self._differences.parties(slot) else only)
+
+    def review_lone_hosts(self) -> None:
+        """Call it before rows are saved, since another host may have come."""
+        for slot in self._roster.slots:
+            if slot.marks.votes.only:
+                self._review_voters(slot)
 
     # Places
 
     def tick(self) -> None:
         for slot in self._roster.slots:
+            self._review_voters(slot)
             if self._is_owed_by_working_line(slot):
                 self._change_lines(slot)
             if slot.interim:
                 self._tend_interim(slot.interim)
             if slot.second:
                 self._tend(slot.second)
-            if not slot.second and self._lacks_rows(slot) and self._clock.now_s >= slot.seconding.retry_s:
+            if not slot.second and self._lacks_rows(slot) and self._may_place(slot):
                 self._place(slot)
             if self._needs_twin(slot):
                 self._start_twin(slot)
             self._feed_both(slot)
+        if self._exact.is_computed and any(map(self._has_waited, self._roster.slots)):
+            self._give_up_spare_places()
         if self._step != (step := self.step):
             self._step, self.moved_s = step, self._clock.now_s
 
+    def _may_place(self, slot: Slot) -> bool:
+        state, now_s = slot.seconding, self._clock.now_s
+        return now_s >= state.retry_s and (now_s >= state.resting_s or self._exact.is_computed)
+
+    def _has_waited(self, slot: Slot) -> bool:
+        since_s = slot.seconding.queued_s
+        return bool(slot.second and slot.second.is_queued) and self._clock.now_s - since_s >= _MAKE_ROOM_S
+
+    def _give_up_spare_places(self) -> None:
+        """A second copy may wait for one of them, or for that of another run's copy that does."""
+        for slot in self._roster.slots:
+            self._make_room(slot)
+            if slot.second and not self._lacks_rows(slot):
+                self._roster.retire(slot.second)
+
     def _is_owed_by_working_line(self, slot: Slot) -> bool:
         """As when the last row came before a rebuilt working copy had caught up."""
-        has_all = slot.marks.given.get(slot.second_line, -1) >= self._exact.read_step(slot.marks)
-        return has_all and self.is_owed(slot)
+        given, step = slot.marks.given, self._exact.read_step(slot.marks)
+        return given.get(slot.second_line, -1) >= step > given.get(slot.working_line, -1) and self.is_owed(
+            slot
+        )
 
     def _change_lines(self, slot: Slot) -> None:
         for copy in filter(None, (slot.second, slot.interim, slot.successor)):
@@ -160,9 +196,7 @@ class Seconds:
                 self._try_other_platforms(slot)
         elif slot.working or slot.marks.real >= self._exact.end_step:
             drawn = self._with_room(slot, self._draw(slot))
-            hosts = drawn or self._with_room(
-                slot, self._most_apart(slot, self._hosts.candidates(slot.marks.group))
-            )
+            hosts = drawn or self._with_room(slot, self._willing(slot))
             slot.is_alone = not hosts
             self._reserve(slot, hosts)
 
@@ -185,8 +219,7 @@ class Seconds:
     def _try_other_platforms(self, slot: Slot) -> None:
         found = repinning.alternatives(self._job, slot.marks.group, self._hosts)
         groups = {host: group for host, group in found if group not in slot.seconding.unlike}
-        if groups:
-            self._reserve(slot, list(groups), moved=groups)
+        self._reserve(slot, self.pairing.of_use(slot, groups) or list(groups), moved=groups)
 
     def note_unlike(self, copy: Copy) -> None:
         """A copy on other platforms has given other rows."""
@@ -196,56 +229,37 @@ class Seconds:
 
     def _draw(self, slot: Slot) -> list[Host]:
         """Only for a first try."""
-        is_first = not (slot.seconding.lost_on or self._differences.open(slot))
-        drawn = draw(self._hosts, slot.marks.group, self._clock.now_s) if is_first else []
-        return self._impartial(slot, drawn)
+        if slot.seconding.lost_on or self._differences.open(slot):
+            return []
+        group, now_s, name = slot.marks.group, self._clock.now_s, self._roster.wished_host(slot, Role.SECOND)
+        dealt = [self._hosts[name]] if name in self._hosts.heard else []
+        drawn = [
+            h for h in dealt if h.supplier == group.supplier and h.takes(group) and not h.lacks_room(group)
+        ]
+        drawn = drawn or draw(self._hosts, group, now_s)
+        return self.pairing.of_use(slot, (host for host in drawn if voters.is_able(slot, host)))
 
     def _candidates(self, slot: Slot) -> list[Host]:
         """A draining host finishes what it has begun, if no other can."""
-        group = slot.marks.group
-        willing, hosts = self._hosts.candidates(group), self._hosts.by_supplier[group.supplier]
-        if self._impartial(slot, willing) or any(not slot.seconding.lost_on[host] for host in willing):
-            return self._most_apart(slot, willing)
-        return [host for host in hosts if host.reachable and host.runs(group) and not host.load.disk_failed]
+        reachable = (host for host in voters.present(slot, self._hosts) if host.reachable)
+        return self.pairing.of_use(slot, reachable)
 
-    def _impartial(self, slot: Slot, hosts: list[Host]) -> list[Host]:
-        """Those that have not given the rows themselves, unless they have proved unable to."""
-        if slot.history.last_kind == "withdrawn":
-            return []  # one has lacked a path or a server, and all but the working copy's may
-        rivals, lost_on = slot.rival_hosts(slot.second_line), slot.seconding.lost_on
-        return [host for host in hosts if host.name not in rivals and lost_on[host] < _TRIES_ELSEWHERE]
-
-    def _most_apart(self, slot: Slot, hosts: list[Host]) -> list[Host]:
-        """A faulty host would confirm itself, so a busy other one is waited for: best an undisputed one."""
-        impartial = self._impartial(slot, hosts)
-        disputed = slot.outvoted_hosts | {each.host for each in self._differences.open(slot)}
-        others = self._hosts.by_supplier[slot.marks.group.supplier]
-        rivals = slot.rival_hosts(slot.second_line)
-        if not impartial and any(h.name in disputed - rivals and not h.reachable for h in others):
-            return []  # these hosts have disagreed, so neither may vouch for itself
-        if not impartial and any(not each.reachable for each in others):  # they may be coming back one by one
-            return [host for host in hosts if host.steady]
-        return [host for host in impartial if host.name not in disputed] or impartial or hosts
+    def _willing(self, slot: Slot) -> list[Host]:
+        return [host for host in self._candidates(slot) if not host.load.draining]
 
     def _shunned(self, slot: Slot, candidates: list[Host]) -> Counter[Host]:
-        """The working copy's host comes last, and before it those that share a machine or a disk with it."""
-        shunned, first = slot.seconding.lost_on.copy(), self._roster.last_host(slot)
-        for host in candidates:
-            if host is first:
-                shunned[host] += _TRIES_ELSEWHERE
-            elif first and host.is_beside(first) and not host.contains(slot.marks.group):
-                shunned[host] += 1
-        return shunned
+        """An open model can feel a machine or a disk that the working copy's host shares."""
+        first, group = self._roster.last_host(slot), slot.marks.group
+        near = (host for host in candidates if first and host.is_beside(first) and not host.contains(group))
+        return slot.seconding.lost_on + Counter(near)
 
     def _reserve(
         self, slot: Slot, candidates: list[Host], urgent: bool = False, moved: dict[Host, Group] | None = None
     ) -> None:
         state = slot.seconding
-        if slot.history.last_kind == "withdrawn":
-            # One host has lacked a path or a server, and all but the working copy's may.
-            own = [host for host in candidates if host.name == slot.last_host and not state.lost_on[host]]
-            candidates = own or candidates
         if candidates:
+            if slot.marks.given.get(slot.second_line, -1) >= self.pairing.gap(slot):
+                slot.second_line = slot.new_line  # its snapshots rest on one host's word
             shunned, now_s = self._shunned(slot, candidates), self._clock.now_s
             host = self._hosts.choose(slot.marks.group, candidates, shunned, now_s, orphan=True)
             group = moved[host] if moved else None
@@ -268,7 +282,10 @@ class Seconds:
                 slot, ()
             )
             has_snapshots = has_begun and not copy.moved
-            self._start(copy, self._exact.stored_step * has_snapshots)
+            if self.may_restore(slot) and not copy.moved:
+                copy.source = self._roster.keeps.source(copy, self._exact.stored_step, must_be_pure=False)
+            sound_step = self.pairing.gap(slot) - 1 + SNAPSHOT_MARGIN_STEPS
+            self._start(copy, min(self._exact.stored_step, sound_step) * has_snapshots)
 
     def _start(self, copy: Copy, snapshot_step: int) -> None:
         """It may go on from a snapshot of its line up to about that step."""
@@ -276,9 +293,10 @@ class Seconds:
         snapshots = self.may_restore(slot)
         start = Start(copy.name, copy.stream.turn, snapshots, self._exchange.beginnings[slot.marks.index])
         start.snapshot_step = max(snapshot_step - SNAPSHOT_MARGIN_STEPS, 0) * snapshots
-        copy.may_restore = start.snapshot_step > 0
-        start.held_step = slot.marks.real * (copy.may_restore and not self._exact.is_computed)
-        start.second_chance = copy.may_restore and not (copy.is_twin or slot.seconding.losses)
+        copy.may_restore = start.snapshot_step > 0 or bool(copy.source)
+        if copy.may_restore and not self._exact.is_computed:  # it hurries only until saving can go on
+            start.held_step = min(slot.marks.real, slot.marks.agreed + 1)
+        start.second_chance = start.snapshot_step > 0 and not (copy.is_twin or slot.seconding.losses)
         self._roster.send(copy, start)
 
     def _tend(self, copy: Copy) -> None:
@@ -287,9 +305,15 @@ class Seconds:
             self._roster.release(copy)
         elif exact.is_computed and not self._lacks_rows(slot) and not self._may_go_on(slot):
             self._roster.retire(copy)
+        elif copy.has_shared_a_wait:
+            self._begin_again(copy)
+        elif self.pairing.adds_nothing(copy):
+            if self.pairing.is_spoilt_by_its_past(copy):
+                slot.renew_line(copy)
+            self._roster.release(copy)
         elif not exact.is_computed and self._is_in_the_way(copy):
             self._roster.release(copy)
-            slot.is_alone, slot.seconding.retry_s = True, self._clock.now_s + _LONGEST_RETRY_S
+            slot.is_alone, slot.seconding.resting_s = True, self._clock.now_s + _LONGEST_RETRY_S
         elif copy.is_queued:
             self._tend_queued(copy)
         elif copy.is_waiting and not copy.is_connected:
@@ -304,28 +328,38 @@ class Seconds:
         elif not exact.is_computed:
             self._move_if_due(copy)
 
+    def _begin_again(self, copy: Copy) -> None:
+        """See `ageing`. If waits keep coming, such replays take only a part of the time."""
+        slot, state = copy.slot, copy.slot.seconding
+        slot.renew_line(copy)
+        self._roster.release(copy, spent_lines=(copy.line,))
+        now_s, replay_s = self._clock.now_s, slot.marks.real * slot.step_cost_s
+        state.resting_s, state.again_s = state.again_s, max(state.again_s, now_s) + _RESTS_A_REPLAY * replay_s
+
     def _may_go_on(self, slot: Slot) -> bool:
         """A failure is tried again, and may pass. But no seat is kept for that, but the failed group's."""
         failure = self._exact.failure()
         return failure is not None and (failure.group == slot.marks.index or not slot.is_alone)
 
     def _move_if_due(self, copy: Copy) -> None:
-        """Off a host that drains, lags or is too busy, or is needlessly near the working copy."""
+        """Off a host that drains or lags, or is needlessly near the working copy."""
         slot, here, now_s = copy.slot, copy.host, self._clock.now_s
         nearness = slot.working.nearness if slot.working else lambda host: 0
-        leaves = moves.is_due(copy.name, here, copy.outlook)
-        parts = nearness(here) and now_s >= slot.seconding.parting_s and slot.history.last_kind != "withdrawn"
+        leaves = moves.is_due(here, copy.is_worth_moving)
+        has_others = len(self._hosts.by_supplier[here.supplier]) > 1
+        parts = has_others and nearness(here) and now_s >= slot.seconding.parting_s
         if not (leaves or parts) or (slot.interim and not here.load.draining):
             return
         slot.seconding.parting_s = now_s + 1.0  # a search of all its supplier's hosts is costly
-        others = moves.destinations(here, copy.outlook, self._hosts.candidates(slot.marks.group), now_s)
+        others = [host for host in self._willing(slot) if host is not here and host.slow_until_s <= now_s]
+        if leaves:
+            others = moves.destinations(copy.name, here, self._willing(slot), now_s)
         if not here.load.draining:
             most, tried = nearness(here) - (not leaves), slot.seconding.lost_on
             others = [host for host in others if nearness(host) <= most and host.steady and not tried[host]]
-            others = others if parts else self._impartial(slot, others)
         if (roomy := self._with_room(slot, others)) and not slot.interim and copy.stream.attached:
             self._roster.make_interim(copy)
-            self._reserve(slot, roomy)
+            self._reserve(slot, moves.drawn(here, roomy, self._hosts.random, now_s))
         elif others and here.load.draining:
             self._roster.retire(copy)
 
@@ -336,37 +370,24 @@ class Seconds:
     def _tend_queued(self, copy: Copy) -> None:
         slot, host, is_computed = copy.slot, copy.host, self._exact.is_computed
         unseated = self._seating.lacks_seats(host.supplier, copy.name)
-        # Beyond a lowered limit, only the working copy's own host can pass its seats on.
-        own = slot.working.host if slot.working else None
-        is_overdrawn = self._seating.is_overdrawn(host.supplier, copy.name)
-        impartial = self._impartial(slot, self._hosts.candidates(slot.marks.group))
         if not copy.is_connected:
             self.replace(copy)
             if self.is_owed(slot):  # at once, or a queued run would get its seat
                 self._reserve(slot, self._candidates(slot))
-        elif impartial and not is_overdrawn and host.name in slot.rival_hosts(copy.line):  # one is back
-            self._roster.release(copy)
-            self._place(slot)
-        elif is_computed and is_overdrawn and own and own is not host and own.runs(slot.marks.group):
-            if slot.successor:  # a move overdraws the seats too, but only until it ends
-                self._roster.release(slot.successor)
-            elif not impartial or self._clock.now_s - copy.placed_s >= _OVERDRAWN_S:
-                self._roster.release(copy)
-                self._reserve(slot, [own])
         elif is_computed and (unseated or host.name == slot.last_host):  # for the place that its run gives up
             self._make_room(slot)
         elif host.answered_s - copy.placed_s >= _ELSEWHERE_S:
             others = (each for each in self._candidates(slot) if each is not host)
             if not is_computed or any(not _is_full(each, slot.marks.group) for each in others):
                 self._roster.release(copy)
-        elif self._clock.now_s - copy.placed_s >= _MAKE_ROOM_S:
-            self._make_room(slot)  # another run's second copy may wait for that very place
 
     def _make_room(self, slot: Slot) -> None:
         """After the last step the working copy is of no more use, and may hold the only seat or licence."""
         if slot.working and self._exact.is_computed:
             self._roster.release(slot.working, hands_over=True)
             slot.gave_room = True
+            if slot.successor:
+                self._roster.release(slot.successor)
 
     def replace(self, copy: Copy) -> None:
         """The next comes at once, unless they keep being lost."""
@@ -383,6 +404,9 @@ class Seconds:
         if copy.from_snapshot and state.losses >= _TROUBLE_FROM_LOSSES:
             slot.renew_line(copy)  # its snapshot may be what is wrong
         self.replace(copy)
+        is_lasting = mishap.kind == "withdrawn"  # it lacks a path or a server
+        state.failed_on[copy.host, copy.host.session] += voters.TRIES if is_lasting else 1
+        self._review_voters(slot)
         self._make_room(slot)
         has_tried_all = all(state.lost_on[host] for host in self._candidates(slot))
         if state.losses >= _TROUBLE_FROM_LOSSES and self._exact.is_computed and has_tried_all:
@@ -402,25 +426,30 @@ class Seconds:
             and self._clock.now_s >= slot.seconding.twin_s
             and not (self._exact.is_complete or self._differences.open(slot))
             and self.may_restore(slot)
-            and working.host.takes(slot.marks.group)
-            and bool(self._with_room(slot, [working.host]))
         )
 
     def _start_twin(self, slot: Slot) -> None:
-        """On the working copy's host, as no other may have its images."""
         assert slot.working
-        slot.seconding.twin_s = self._clock.now_s + _TWIN_AGAIN_S
-        self._start(
-            self._roster.reserve(slot, slot.working.host, Role.INTERIM, urgent=True), slot.marks.agreed
-        )
+        group, own, now_s = slot.marks.group, slot.working.host, self._clock.now_s
+        hosts = losses.candidates(slot, self._hosts, now_s)
+        hosts = [h for h in hosts if h is own or (h.offer.shares_vault and own.offer.shares_vault)]
+        if hosts := self._with_room(
+            slot, [h for h in hosts if slot.trusts_twin_on(h, slot.marks.agreed + 1)]
+        ):
+            slot.seconding.twin_s = now_s + _TWIN_AGAIN_S
+            host = self._hosts.choose(group, hosts, slot.seconding.lost_on, now_s)
+            self._start(self._roster.reserve(slot, host, Role.INTERIM, urgent=True), slot.marks.agreed)
 
     def _tend_interim(self, copy: Copy) -> None:
         slot, second = copy.slot, copy.slot.second
+        if not copy.is_twin:
+            moves.note_leaving(copy.host)
         is_overtaken = copy.stream.attached and reached_step(slot) >= copy.stream.done
         is_overdue = copy.host.load.draining and self._clock.now_s - copy.placed_s >= _LEAVING_S
         is_gone = not (copy.is_connected and copy.host.reachable)
         is_needless = self._exact.is_complete or (is_overtaken and second is not None)
-        if is_gone or is_overdue or self._is_in_the_way(copy):
+        is_partial = copy.is_twin and not slot.trusts_twin_on(copy.host, slot.marks.agreed + 1)
+        if is_gone or is_overdue or is_partial or copy.has_shared_a_wait or self._is_in_the_way(copy):
             self._roster.release(copy)
         elif is_needless:
             self._roster.retire(copy)
@@ -431,6 +460,8 @@ class Seconds:
         state = copy.slot.seconding
         if copy.role is Role.SECOND and copy.stream.done > state.lost_at_step:
             state.trouble = None
+            if state.failed_on.pop((copy.host, copy.host.session), 0) >= voters.TRIES:
+                state.failed_on.clear()  # all had failed, so the others may have recovered too
             if not self._exact.is_computed and copy.stream.done >= self._exact.saved_step:
                 state.losses = 0
                 state.lost_on.clear()

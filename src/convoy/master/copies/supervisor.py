@@ -5,6 +5,7 @@ replays from step 0. No other snapshot ever gives a new row, so no unit steps on
 """
 
 from collections.abc import Callable
+from math import inf
 
 from convoy.master.copies import losses
 from convoy.master.copies.copy import Copy, Slot
@@ -16,8 +17,9 @@ from convoy.master.copies.table import Role
 from convoy.master.exact.run import ExactRun
 from convoy.master.placement import moves
 from convoy.master.placement.host import DEAD_S, SUSPECT_S, UNREACHABLE_S, Host
-from convoy.master.runlog import ExchangeRecord, Place, PlacesRecord
+from convoy.master.runlog import ExchangeRecord, Place, PlacesRecord, Tally
 from convoy.master.surroundings import Surroundings
+from convoy.wire.formats.trails import Trail
 from convoy.wire.messages.status import Recovery
 from convoy.wire.messages.stepping import Outlook, Start
 
@@ -27,11 +29,12 @@ _RESUME_S = 0.6  # from a group's catching up until new rows are saved, with the
 _MOVE_S = 60.0  # a move that has not caught up by then never will...
 _MOVE_REPLAYS = 4  # ...but a long replay is given so many times its CPU
 _IMAGE_TRIES = 3  # if so many copies from one are lost before they catch up, the next replays
+_CONTRADICTION_AS_LOSSES = 3  # so a host whose scout was wrong is worse than the second copy's own
 _LISTED = 1000  # the newest recoveries and moves
 
 
 def _patience_s(successor: Copy) -> float:
-    """A move to even out load is asked for only where its replay pays, however long that is."""
+    """A move off a host that lags is made only where its replay pays, however long that is."""
     working = successor.slot.working
     if working and working.outlook and not working.host.load.draining:
         return max(_MOVE_S, _MOVE_REPLAYS * working.outlook.move_s)
@@ -47,14 +50,31 @@ def _reached_step(second: Copy) -> int:
     return second.stream.done if second.stream.attached else second.stream.sent
 
 
+def _is_level(second: Copy) -> bool:
+    behind_s = (second.slot.marks.real - second.stream.done) * second.slot.step_cost_s
+    return second.stream.done > 0 and behind_s <= _FAR_BEHIND_S
+
+
 def _place(copy: Copy) -> Place:
     return Place(copy.name, copy.host.name, copy.slot.history.lost_at)
 
 
-def _givers(slot: Slot) -> list[tuple[str, int]]:
-    """The working copy may give rows before the next record."""
-    working = [(slot.working.host.name, slot.working.line)] if slot.working else []
-    return sorted({*working, *(giver for giver, step in slot.givers.items() if step > slot.marks.repeated)})
+def _leading_trail(slot: Slot) -> Trail:
+    """Of its working copy. A restored one gives no row before it has said where it began."""
+    if not (copy := slot.working):
+        return ()
+    return copy.trail or (() if copy.from_snapshot else ((copy.host.name, 0),))
+
+
+def _is_provisional(slot: Slot) -> bool:
+    return slot.marks.votes.relied_step > slot.marks.votes.vouched
+
+
+def _tally(slot: Slot) -> Tally:
+    marks = slot.marks
+    return Tally(
+        dict(marks.given), marks.votes.vouched, marks.votes.cast, _leading_trail(slot), _is_provisional(slot)
+    )
 
 
 def expected_recovery_s(copy: Copy) -> float | None:
@@ -89,22 +109,29 @@ class CopySupervisor:
             if place and (copy := roster.adopt_place(slot, place, Role.WORKING)):
                 copy.may_restore, slot.history.lost_at = slot.marks.group.exact_state, place.lost_at
             slot.needs, slot.is_impure = record.needs.get(index, slot.needs), index in record.impure_groups
-            if second := record.seconds.get(index):
-                roster.adopt_place(slot, second, Role.SECOND)
+            if (place := record.seconds.get(index)) and (
+                copy := roster.adopt_place(slot, place, Role.SECOND)
+            ):
+                slot.waits.note_takeover(slot.marks.real, self._clock.now_s)
+                copy.waits.heard_s = -inf
         for slot in roster.slots:
-            slot.started_s = self._clock.now_s
+            slot.started_s = slot.waits.heard_s = self._clock.now_s
+            if slot.working:
+                slot.working.apart_s = roster.apart_s(slot.working)
+            if slot.marks.real > 0 and (slot.working or exact.stored_step > exact.saved_step):
+                slot.waits.last_step = slot.marks.real  # what an earlier master saw is not on record
             self._count_earlier_votes(slot)
-            slot.givers = dict.fromkeys(
-                [*record.givers.get(slot.marks.index, ()), *_givers(slot)], slot.marks.real
-            )
 
     def _count_earlier_votes(self, slot: Slot) -> None:
-        """Only a working copy gives new rows, and none is stored before the record that names its line."""
-        marks, given = slot.marks, self._record.votes.get(slot.marks.index, {})
-        for line, step in given.items():
-            self._exact.note_given(marks, line, min(step, marks.real))
-        if marks.real > max(given.values(), default=-1):
-            self._exact.note_given(marks, slot.working_line, marks.real)
+        """Only a working copy gives new rows, and none is stored before the record that names it."""
+        marks = slot.marks
+        older = Tally(trail=((slot.working.host.name, 0),) if slot.working else ())  # 0.6.0 kept none
+        tally = self._record.tallies.get(marks.index, older)
+        vouched = tally.vouched if tally.is_provisional else max(tally.vouched, self._exact.saved_step)
+        self._exact.restore_votes(marks, tally.given, vouched, tally.cast)
+        counted, inherited = max(tally.given.values(), default=-1), self._record.inherited
+        if tally.trail and marks.real > max(counted, inherited.step if inherited and inherited.step else -1):
+            self._exact.note_given(marks, slot.working_line, (tally.trail, marks.real))
 
     def note_change(self) -> None:
         self._changed = True
@@ -117,14 +144,16 @@ class CopySupervisor:
         lines = {slot.marks.index: (slot.working_line, slot.second_line) for slot in slots}
         needs = {slot.marks.index: slot.needs for slot in slots if slot.needs is not None}
         now = seconds, lines, needs
+        terms = [(_leading_trail(slot), _is_provisional(slot)) for slot in slots]
         is_same = now == (record.seconds, record.lines, record.needs)
+        is_same &= terms == [(tally.trail, tally.is_provisional) for tally in record.tallies.values()]
         if is_same and not (self._changed or self._differences.changed or self._roster.has_newly_retired):
             return None
         record.seconds, record.lines, record.needs = now
         self._changed = self._differences.changed = False
         record.places = [_place(slot.working) if slot.working else None for slot in slots]
-        record.votes = {slot.marks.index: dict(slot.marks.given) for slot in slots}
-        record.givers = {slot.marks.index: _givers(slot) for slot in slots}
+        record.tallies = {slot.marks.index: _tally(slot) for slot in slots}
+        record.outvoted = {m.index: sorted(m.votes.barred) for m in self._exact.groups if m.votes.barred}
         record.impure_groups = [slot.marks.index for slot in slots if slot.is_impure]
         return record
 
@@ -136,9 +165,11 @@ class CopySupervisor:
 
     def _image_step(self, slot: Slot) -> int:
         """The latest step at whose pure image a working copy would now begin, or 0."""
-        history = slot.history
-        is_barred = slot.is_impure or history.replays or history.losses > _IMAGE_TRIES
-        return self._roster.image_step(slot) if self.may_restore(slot) and not is_barred else 0
+        return self._roster.image_step(slot) if self._may_lead_from_image(slot) else 0
+
+    def _may_lead_from_image(self, slot: Slot) -> bool:
+        is_barred = slot.is_impure or slot.history.replays or slot.history.losses > _IMAGE_TRIES
+        return self.may_restore(slot) and not is_barred
 
     def _has_work(self, slot: Slot) -> bool:
         return slot.marks.real < self._exact.due_step(slot.marks)
@@ -205,6 +236,11 @@ class CopySupervisor:
                 slot.history.replays and self._roster.has_retired(slot)
             ):
                 self._rebuild(slot)
+        elif copy.has_shared_a_wait:  # as the second copy
+            slot.renew_line(copy)
+            self.drop(copy)
+        elif copy.host.name in slot.marks.votes.barred:
+            self.drop(copy)
         elif copy.host.quiet_s >= DEAD_S:
             heirs = [second.host] if (second := self._stand_in(slot)) else self._candidates(slot)
             if any(host.steady for host in heirs):
@@ -218,33 +254,30 @@ class CopySupervisor:
             self._roster.release(copy)
             slot.history.replays = True
             self._rebuild(slot)
-        elif moves.is_due(copy.name, copy.host, copy.outlook):
+        elif (heir := self._seconds.pairing.fresh_start(slot)) and self._stand_in(slot) and _is_level(heir):
+            self._swap_roles(heir)
+        elif moves.is_due(copy.host, copy.is_worth_moving):
             self._move(copy)
 
     def _move(self, copy: Copy) -> None:
-        """Only a host that drains or lags gives it up to one that is nearer the second copy."""
-        slot, candidates = copy.slot, self._candidates(copy.slot)
-        must_leave, heir = moves.is_due(copy.name, copy.host, None), self._stand_in(slot)
-        if must_leave and heir and heir.host is not copy.host and self._is_fit_heir(heir):
-            # It then leaves as a second copy, which any snapshot may serve.
-            slot.history.lost_at, heir.stood_in_step = self._clock.unix_s, heir.stream.done
-            self._record.drained_groups.append(slot.marks.index)
-            self._roster.swap_roles(slot)
-            self._changed = True
+        """Only a host that drains gives it up to one that is nearer the second copy."""
+        slot, here, heir = copy.slot, copy.host, self._stand_in(copy.slot)
+        hosts = moves.destinations(copy.name, here, self._candidates(slot), self._clock.now_s)
+        if heir and heir.host in hosts and _is_level(heir):
+            self._swap_roles(heir)  # it then leaves as a second copy, which any snapshot may serve
             return
-        if (second := slot.second) and not must_leave:
-            candidates = [host for host in candidates if second.nearness(host) <= second.nearness(copy.host)]
-        self._start(
-            slot, Role.MOVING, moves.destinations(copy.host, copy.outlook, candidates, self._clock.now_s)
-        )
+        if (second := slot.second) and not here.load.draining:
+            hosts = [host for host in hosts if second.nearness(host) <= second.nearness(here)]
+        self._start(slot, Role.MOVING, moves.drawn(here, hosts, self._hosts.random, self._clock.now_s))
 
-    def _is_fit_heir(self, second: Copy) -> bool:
-        behind_s = (second.slot.marks.real - second.stream.done) * second.slot.step_cost_s
-        return (
-            second.stream.done > 0
-            and behind_s <= _FAR_BEHIND_S
-            and second.host.slow_until_s <= self._clock.now_s
-        )
+    def _swap_roles(self, heir: Copy) -> None:
+        slot = heir.slot
+        if slot.history.lost_at is None:  # nothing was lost, so it is listed as a move
+            slot.history.lost_at = self._clock.unix_s
+            self._record.drained_groups.append(slot.marks.index)
+        heir.stood_in_step = heir.stream.done
+        self._roster.swap_roles(slot)
+        self._changed = True
 
     def _is_overtaken(self, copy: Copy) -> bool:
         """Whether a copy that is being rebuilt is behind the second."""
@@ -253,11 +286,13 @@ class CopySupervisor:
 
     def _stand_in(self, slot: Slot) -> Copy | None:
         second = self._seconds.stand_in(slot)
-        return second if second and not (second.from_snapshot and slot.history.suspicion) else None
+        needs_step_0 = slot.history.suspicion or slot.history.turned_impure
+        return second if second and not (second.from_snapshot and needs_step_0) else None
 
     def _tend_successor(self, copy: Copy) -> None:
-        working = copy.slot.working
-        if not (copy.is_connected and copy.host.reachable):
+        if working := copy.slot.working:
+            moves.note_leaving(working.host)
+        if copy.has_shared_a_wait or not (copy.is_connected and copy.host.reachable) or self._is_stuck(copy):
             self._roster.release(copy)
         elif self._clock.now_s - copy.placed_s < _patience_s(copy):
             self.follow(copy)
@@ -266,45 +301,52 @@ class CopySupervisor:
         else:
             self._roster.release(copy)
 
+    def _is_stuck(self, successor: Copy) -> bool:
+        """Too many may have been drawn for its host, so that none of them catches up."""
+        slot, here = successor.slot, successor.host
+        is_due = moves.is_due(here, is_worth_it=True) and not here.load.draining
+        return is_due and bool(
+            moves.destinations(successor.name, here, self._candidates(slot), self._clock.now_s)
+        )
+
     def follow(self, copy: Copy) -> None:
         """A successor only repeats steps, until it takes over."""
         self._feeder.feed(copy, min(copy.slot.marks.real, copy.slot.marks.limit()))
 
     def _start(self, slot: Slot, role: Role, candidates: list[Host]) -> None:
         if candidates:
-            shunned, rivals = slot.shunned(candidates), slot.rival_hosts(slot.working_line)
-            shunned.update(host for host in candidates if host.name in rivals)
+            shunned = slot.history.lost_on.copy()
+            blamed = [each.host for each in self._record.contradictions if each.group == slot.marks.index]
+            shunned.update({host: _CONTRADICTION_AS_LOSSES * blamed.count(host.name) for host in candidates})
             if second := slot.second:
                 shunned.update({host: second.nearness(host) for host in candidates})
-            is_working = role is Role.WORKING
-            host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, is_working)
+                shunned.update(host for host in candidates if host.name in dict(second.trail[:-1]))
+            host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, orphan=True)
             self._launch(self._roster.reserve(slot, host, role, urgent=True))
 
     def _launch(self, copy: Copy) -> None:
         slot, marks, moving = copy.slot, copy.slot.marks, copy.role is Role.MOVING
-        voted = {line for host, line in slot.givers if host == copy.host.name}
-        has_voted = slot.working_line in voted
-        if voted == {slot.second_line} and not moving and copy.host.name in slot.rival_hosts(copy.line):
-            # The host goes on with its own line, or it would confirm its own rows.
-            for other in filter(None, (slot.second, slot.interim)):
-                self._roster.release(other)
-            slot.swap_lines()
-            copy.line, has_voted = slot.working_line, True
         image_step = 0 if moving and slot.history.lost_on else self._image_step(slot)
         is_behind = marks.given.get(slot.second_line, -1) < marks.given.get(slot.working_line, -1)
-        if is_behind and not (has_voted or image_step or moving or slot.second or slot.interim):
+        if is_behind and not (image_step or moving or slot.second or slot.interim):
             # Its replay then counts as the second computation, and the lost line's snapshots remain of use.
             slot.swap_lines()
             copy.line = slot.working_line
-        copy.may_restore, slot.started_s = image_step > 0, self._clock.now_s
+        if self._may_lead_from_image(slot):
+            copy.source = self._roster.keeps.source(copy, self._exact.stored_step, must_be_pure=True)
+        copy.may_restore, slot.started_s = image_step > 0 or bool(copy.source), self._clock.now_s
         beginning = self.exchange.beginnings[marks.index]
         start = Start(copy.name, copy.stream.turn, self.may_restore(slot), beginning, image_step, marks.real)
-        if slot.working and slot.working.outlook:
-            start.cores = slot.working.outlook.cores
-        start.moving = moving
+        # A branch's first replay is ordinary work, and must not go before other customers' runs.
+        start.moving = moving or self._is_branching(slot)
         # Only one, since the snapshot that the vault lists may be damaged.
         start.second_chance = image_step > 0 and not moving and slot.history.lost_on.total() <= 1
         self._roster.send(copy, start)
+
+    def _is_branching(self, slot: Slot) -> bool:
+        """Whether no copy of the group has yet caught up with the rows that its run starts from."""
+        inherited = self._record.inherited
+        return bool(inherited and inherited.step and slot.marks.index not in inherited.restored_steps)
 
     def _rebuild(self, slot: Slot) -> None:
         history, successor, second = slot.history, slot.successor, self._stand_in(slot)
@@ -340,16 +382,26 @@ class CopySupervisor:
             if self._needs_copy(slot):
                 self._tend(slot)
 
+    def pass_over(self, copy: Copy) -> None:
+        """Replace a sound working copy that gets no scouts, on another host if there is one."""
+        self._record.drained_groups.append(copy.slot.marks.index)  # so it is listed as a move
+        copy.slot.history.futile = 0
+        self.drop(copy)
+
     def replay(self, slot: Slot, witnesses: Callable[[Copy], bool]) -> None:
         """Replace a working copy that has failed by one that `witnesses`, on another host if there is one."""
         slot.history.replays = True
-        self._record.drained_groups.append(slot.marks.index)  # no fault is known, so it is listed as a move
+        self.note_second_try(slot)
         if slot.second and not witnesses(slot.second):
             self._roster.release(slot.second)
         if copy := slot.working:
             losses.note(copy, self._clock.now_s)
             self._roster.retire(copy)
             slot.history.lost_at, self._changed = slot.history.lost_at or self._clock.unix_s, True
+
+    def note_second_try(self, slot: Slot) -> None:
+        """Its model has reported a failure. No fault is known, so its next copy is listed as a move."""
+        self._record.drained_groups.append(slot.marks.index)
 
     def note_released(self, slot: Slot) -> None:
         """A replay follows its retired copy at once, or a draining host would seem to be done."""
@@ -371,6 +423,8 @@ class CopySupervisor:
             if slot.marks.real >= self._exact.end_step and not self._needs_copy(slot):
                 self._roster.release(slot.working)
                 continue
+            if slot.history.lost_at is None:  # nothing was lost, as in a pause, so it is listed as a move
+                self._record.drained_groups.append(slot.marks.index)
             slot.history.lost_at, slot.history.refused_since_s = (
                 slot.history.lost_at or self._clock.unix_s,
                 None,
@@ -395,9 +449,7 @@ class CopySupervisor:
 
     def note_outlook(self, copy: Copy, outlook: Outlook, steps_per_s: float) -> None:
         steps_left = self._exact.end_step - copy.slot.marks.real
-        if not moves.is_worth_it(outlook, steps_left, steps_per_s):
-            outlook.move_to = copy.outlook.move_to if copy.outlook else None
-        copy.outlook = outlook
+        copy.outlook, copy.is_worth_moving = outlook, moves.is_worth_it(outlook, steps_left, steps_per_s)
         if copy.role is Role.WORKING:
             copy.slot.outlook = outlook
 
@@ -423,9 +475,12 @@ class CopySupervisor:
         if history.lost_at is not None and copy.stream.done >= slot.marks.real:
             drained = slot.marks.index in record.drained_groups  # then this only completes its move
             record.drained_groups = [index for index in record.drained_groups if index != slot.marks.index]
-            self._list(
-                record.moves if drained else record.recoveries, copy, self._clock.unix_s - history.lost_at
-            )
+            entries = record.moves if drained else record.recoveries
+            if (inherited := record.inherited) and inherited.step:
+                if self._is_branching(slot) and not history.losses:
+                    entries = []  # this is its start, and no recovery
+                inherited.restored_steps.setdefault(slot.marks.index, copy.restored_step or 0)
+            self._list(entries, copy, self._clock.unix_s - history.lost_at)
             history.lost_at, history.losses = None, 0
 
     def _list(self, entries: list[Recovery], copy: Copy, seconds: float) -> None:
@@ -444,5 +499,5 @@ class CopySupervisor:
         del entries[:-_LISTED]
         history = copy.slot.history
         history.lost_on.clear()
-        history.trouble, history.replays = None, False
+        history.trouble, history.replays, history.turned_impure = None, False, False
         self._changed = True

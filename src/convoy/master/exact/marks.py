@@ -6,6 +6,7 @@ from array import array
 from collections import deque
 from dataclasses import dataclass, field
 
+from convoy.master.exact.votes import Votes
 from convoy.scenario.model.plan import Group, Plan
 from convoy.scenario.model.schedule import Schedule
 
@@ -27,14 +28,6 @@ class Stage:
     def units(self) -> list[str]:
         return [name for marks in self.groups for name in marks.units]
 
-    @property
-    def reach(self) -> list[Stage]:
-        """Itself, and every stage whose rows depend on its own."""
-        stages = [self]
-        for stage in stages:
-            stages += dict.fromkeys(each.stage for each in stage.readers if each.stage not in stages)
-        return stages
-
 
 @dataclass(slots=True, eq=False)
 class Marks:
@@ -47,8 +40,9 @@ class Marks:
     real: int  # the last row that its real units have sent
     proven: int  # the last row known to be exact, from real units or from scouts
     given: dict[int, int] = field(default_factory=dict)  # by line: the last row that it has given
+    votes: Votes = field(default_factory=Votes)
     agreed: int = -1  # two copies have given its rows up to here, so they may be saved
-    repeated: int = -1  # two lines have, so its run may finish there
+    repeated: int = -1  # two lines and enough hosts have, so its run may finish there
     unchecked: deque[tuple[int, int, int]] = field(default_factory=deque)  # first step, count, digest
     inner: list[tuple[Marks, Schedule]] = field(default_factory=list)  # how it reads its stage's producers
     outer: list[tuple[Stage, Schedule]] = field(default_factory=list)

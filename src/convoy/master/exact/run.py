@@ -2,8 +2,8 @@
 
 A real row is *checked* once the digest of the inputs that gave it equals that of its producers' rows. It is
 *released* once all the groups of its stage have that step checked, and only released rows reach a later stage
-or the log. It is *agreed* once two copies have given it, and only agreed rows are *saved*. So by induction
-over steps, saved rows are lockstep's, unless two copies go wrong in the same way.
+or the log. It is *agreed* once two copies have given it, on two hosts if there are two. Only agreed rows are
+*saved*. So by induction over steps, saved rows are lockstep's, unless two copies go wrong in the same way.
 
 Rows that wait long for their second copy go to the log as drafts. Saved rows and drafts are both *stored*.
 """
@@ -11,14 +11,16 @@ Rows that wait long for their second copy go to the log as drafts. Saved rows an
 from typing import Literal, NamedTuple
 
 from convoy.master.exact import marks as marking
+from convoy.master.exact.bands import Bands
 from convoy.master.exact.marks import TWIN, Marks, Stage
 from convoy.master.exact.sheet import Past, Sheet
 from convoy.master.exact.stop_history import StopHistory
+from convoy.master.exact.votes import Vote
 from convoy.master.runlog import SavedLog
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.stop_watch import Stop
-from convoy.wire.messages.stepping import digest
+from convoy.wire._native import digest
 
 
 class Failure(NamedTuple):
@@ -60,6 +62,7 @@ class ExactRun:
         """Raises Unreadable if the log, which gives all stored rows, cannot be read yet."""
         self.plan = plan
         self.saved_step, self.stored_step = saved_step, stored_step
+        self.adopted_step = stored_step  # earlier masters have stored the rows up to here
         self.kept_steps = 0  # so many stored rows stay in the sheet
         self.end_step = self._last_step = plan.steps  # lowered by a failure, a stop or `halt`
         self.sheet = sheet or Sheet(plan, max(stored_step, 0))
@@ -67,6 +70,7 @@ class ExactRun:
         self.groups, self.stages = marking.build(plan, max(stored_step, 0))
         for marks in self.groups:
             marks.agreed = saved_step
+        self.bands = Bands(plan, self.groups, self.sheet) if plan.coupled else None
         self._failures: dict[int, Failure] = {}
         stop_history = stop_history or StopHistory(plan, stored_step)
         while not stop_history.advance(log):
@@ -90,6 +94,8 @@ class ExactRun:
         scouted = min(marks.proven - marks.real, count)
         if scouted and not rows.agrees(first, scouted, marks.signal_cells, block):
             raise Inconsistent(marks.stage, marks)
+        if self.bands and self.bands.failing == marks.index and first + count > self.bands.step + 1:
+            raise Inconsistent(marks.stage, marks)  # its scouts failed in that step
         rows.put(first, count, block)
         marks.real += count
         marks.proven = max(marks.proven, marks.real)
@@ -114,23 +120,40 @@ class ExactRun:
             row, at = divmod(byte, width)
             raise Diverged(first + row, at // CELL_BYTES, bytes(block[row * width : (row + 1) * width]))
 
-    def note_given(self, marks: Marks, line: int, step: int) -> None:
-        """A copy of this line has given the group's rows up to here.
+    def note_given(self, marks: Marks, line: int, vote: Vote) -> None:
+        """A copy of this line has given these rows of the group.
 
         A line is one computation from step 0, with all the copies that go on from its snapshots. However many
         those are, it has one vote. A TWIN adds a vote that lets rows be saved, but lets no run finish.
         """
-        given = marks.given
-        if step > given.get(line, -1):
-            given[line] = step
-            if len(given) > 1:
-                self._count_votes(marks)
+        trail, last = vote
+        marks.given[line] = max(last, marks.given.get(line, -1))
+        if line != TWIN:
+            marks.votes.note(trail, last)
+        if len(marks.given) > 1:
+            self._count_votes(marks)
+
+    def restore_votes(self, marks: Marks, given: dict[int, int], vouched: int, cast: list[Vote]) -> None:
+        """Those that earlier masters have counted, as far as their rows were stored."""
+        marks.given = {line: min(step, marks.real) for line, step in given.items()}
+        for vote in cast:
+            marks.votes.note(*vote)
+        marks.votes.vouched = vouched
+        marks.votes.cut(marks.real)
+        self._count_votes(marks)
+
+    def note_only_host(self, marks: Marks, host: str | None) -> None:
+        """Rows that only this host has given count from now on, and those of any other lone host do not."""
+        if host != marks.votes.only:
+            marks.votes.only = host
+            self._count_votes(marks)
 
     def _count_votes(self, marks: Marks) -> None:
         lines = sorted(step for line, step in marks.given.items() if line != TWIN)
-        marks.repeated = lines[-2] if len(lines) > 1 else -1
+        marks.repeated = min(lines[-2] if len(lines) > 1 else -1, marks.votes.count())
         twinned = min(marks.given.get(TWIN, -1), lines[-1] if lines else -1)
         marks.agreed = max(marks.repeated, twinned, self.saved_step)
+        marks.votes.relied_step = max(marks.votes.relied_step, marks.agreed)
 
     def discount_twin(self, marks: Marks) -> None:
         """Its votes for unsaved rows no longer count."""
@@ -157,7 +180,7 @@ class ExactRun:
             first, count, claimed = marks.unchecked[0]
             if first + count - 1 > limit:
                 break
-            if claimed != digest(first, self.sheet.inputs(marks.index, first, count)):
+            if claimed != digest(first, count, self.sheet.inputs(marks.index, first, count)):
                 raise Inconsistent(stage)
             marks.unchecked.popleft()
             marks.checked = first + count - 1
@@ -182,8 +205,12 @@ class ExactRun:
 
     @property
     def agreed_step(self) -> int:
-        """The last step that two copies of every group have given."""
-        return min([marks.agreed for marks in self.groups])
+        """The last step that two copies of every group have given.
+
+        With bands, a wrong row may have swayed its whole span, so a span counts only once it is whole.
+        """
+        step, bands = min([marks.agreed for marks in self.groups]), self.bands
+        return max(bands.whole_spans(step), self.saved_step) if bands and step < self.end_step else step
 
     def _look(self, sheet: Sheet, last: int) -> None:
         if not self.stop and (first := self._stop_watcher.next_step) <= last:
@@ -259,7 +286,7 @@ class ExactRun:
             return None
         if failure.digest is not None and failure.step > self.sheet.floor_step:
             inputs = self.sheet.inputs(failure.group, failure.step, 1)
-            if failure.digest != digest(failure.step, inputs):
+            if failure.digest != digest(failure.step, 1, inputs):
                 raise Inconsistent(self.groups[failure.group].stage)
         return failure
 
@@ -281,10 +308,13 @@ class ExactRun:
             self.sheet.rows[marks.index].keep(0, stage.released + 1)
             marks.checked = marks.real = marks.proven = stage.released
             marks.given = {line: min(step, stage.released) for line, step in marks.given.items()}
+            marks.votes.cut(stage.released)
             self._count_votes(marks)
             marks.unchecked.clear()
             if marks.index in self._failures and self._failures[marks.index].step > stage.released:
                 del self._failures[marks.index]
+        if self.bands:
+            self.bands.raise_marks()
         self.end_step = self._end()
 
     def validate(self) -> None:

@@ -11,7 +11,7 @@ from convoy.master.runlog import SavedLog, Unreadable
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Group, Plan, Source
 from convoy.scenario.model.schedule import Schedule
-from convoy.scenario.model.widening import form_of
+from convoy.scenario.model.within import CHANGE_ROWS, LOCKSTEP_STEPS
 from convoy.scenario.semantics.table_sampling import table_rows
 from convoy.wire._native import Rows, Wiring
 from convoy.wire.formats import blocks
@@ -33,10 +33,17 @@ def history_steps(groups: Iterable[Group]) -> int:
     return max(reach, default=1)
 
 
-def _tap(source: Source, producers: list[Rows]) -> tuple[Rows, int, Schedule, int, float, float, float, bool]:
-    place = producers[source.producer], source.cell, source.schedule
-    form = form_of("Float32" if source.narrow else source.widened or "Float64")
-    return *place, form, source.resolution, source.factor, source.offset, source.narrow
+def _wiring(sources: Iterable[Source], producers: list[Rows]) -> Wiring:
+    return Wiring([(producers[source.producer], source.cell, *source.reading) for source in sources])
+
+
+def _banded_sources(plan: Plan) -> dict[int, list[Source]]:
+    """Of the groups that have banded inputs. Those read the accepted values, which follow the tables."""
+    found: dict[int, list[Source]] = {}
+    for place, (group, cell) in enumerate(plan.coupled.banded if plan.coupled else ()):
+        sources = found.get(group) or found.setdefault(group, list(plan.groups[group].sources))
+        sources[cell] = Source(len(plan.groups) + len(plan.tables), place, 0, 1)
+    return found
 
 
 class Sheet:
@@ -44,24 +51,29 @@ class Sheet:
 
     def __init__(self, plan: Plan, floor_step: int) -> None:
         widths = [group.spec.output_cells for group in plan.groups]
-        widths += [len(table.columns) for table in plan.tables]
-        producers = self._lay_out(plan, floor_step, history_steps(plan.groups), dict(enumerate(widths)))
-        self.wirings = [
-            Wiring([_tap(source, producers) for source in group.sources]) for group in plan.groups
-        ]
-        self._whole = Wiring([(rows, cell, _SAME_ROW) for rows in self.rows for cell in range(rows.cells)])
+        widths += [len(table.columns) for table in plan.tables] + [plan.banded_cells] * bool(plan.coupled)
+        history = history_steps(plan.groups) + CHANGE_ROWS * bool(plan.coupled)
+        producers = self._lay_out(plan, floor_step, history, dict(enumerate(widths)))
+        self.wirings = [_wiring(group.sources, producers) for group in plan.groups]
+        self._banded = {group: _wiring(each, producers) for group, each in _banded_sources(plan).items()}
+        self._whole = Wiring(
+            [(each, cell, _SAME_ROW) for each in self._outputs for cell in range(each.cells)]
+        )
         self._has_slow_units = any(unit.stride > 1 for group in plan.groups for unit in group.spec.units)
 
     def _lay_out(self, plan: Plan, floor_step: int, history: int, widths: dict[int, int]) -> list[Rows]:
         """Gives every producer's rows. Only those in `widths`, which is in their order, hold any."""
         self._plan, self._history_steps, self.floor_step = plan, history, floor_step
         first, groups = max(floor_step - history, 0), len(plan.groups)
-        producers = [Rows(0, first)] * (groups + len(plan.tables))
+        tables = range(groups, groups + len(plan.tables))
+        producers = [Rows(0, first)] * (tables.stop + 1)
         for producer, cells in widths.items():
             producers[producer] = Rows(cells, first)
-        self.rows = producers[:groups]
-        self._outputs = [producers[producer] for producer in widths if producer < groups]
-        self._tables = {producer - groups: producers[producer] for producer in widths if producer >= groups}
+        self.rows, self.accepted = producers[:groups], producers[-1]
+        if tables.stop in widths and (count := LOCKSTEP_STEPS + 1 - first) > 0:
+            self.accepted.put(first, count, bytes(count * self.accepted.cells * CELL_BYTES))
+        self._outputs = [producers[producer] for producer in widths if producer not in tables]
+        self._tables = {producer - groups: producers[producer] for producer in widths if producer in tables}
         columns = sum(len(plan.tables[index].columns) for index in self._tables)
         self._tabled_step, self._table_steps = first - 1, min(_TABLE_STEPS, _TABLE_CELLS // max(columns, 1))
         self._slice_steps = _SLICE_BYTES // max((plan.row_cells + columns) * CELL_BYTES, 1)
@@ -81,7 +93,27 @@ class Sheet:
                     block = table_rows(table, self._plan.step_s, rows.end, count)
                     rows.put(rows.end, count, self._pick(block, count, index))
 
+    def tables_ahead(self, step: int) -> int:
+        """Makes tables' rows some way past this step. Gives the last step that has all its own."""
+        self.make_tables(step + self._table_steps // 2)
+        return self._tabled_step if self._tables else self._plan.steps
+
     def inputs(self, group: int, first_step: int, count: int) -> bytes:
+        """What the group's real units get."""
+        if group not in self._banded:
+            return self.exact_inputs(group, first_step, count)
+        self.make_tables(first_step + count - 1)
+        exact = min(max(LOCKSTEP_STEPS + 1 - first_step, 0), count)
+        rows = self.wirings[group].gather(first_step, exact) if exact else b""
+        return rows + self._banded[group].gather(first_step + exact, count - exact)
+
+    def accept(self, step: int, banded: bytes) -> None:
+        """The banded inputs of the step after the loaded rows, as a saved row would have ended."""
+        row = self._pick(bytes(self._plan.row_cells * CELL_BYTES - len(banded)) + banded, 1)
+        self.accepted.put(step, 1, row[-self.accepted.cells * CELL_BYTES :])
+
+    def exact_inputs(self, group: int, first_step: int, count: int) -> bytes:
+        """What they would get if no input had a band."""
         self.make_tables(first_step + count - 1)
         return self.wirings[group].gather(first_step, count)
 
@@ -139,18 +171,24 @@ class _Strip(Sheet):
     def __init__(self, plan: Plan, floor_step: int, index: int, reads: bool = True) -> None:
         group, wanted = plan.groups[index], defaultdict[int, set[int]](set)
         wanted[index].update(range(group.spec.output_cells))
-        for source in group.sources:
+        banded = _banded_sources(plan).get(index, [])
+        for source in (*group.sources, *banded):
             wanted[source.producer].add(source.cell)
         places = {p: {cell: at for at, cell in enumerate(sorted(wanted[p]))} for p in sorted(wanted)}
         widths = {producer: len(cells) for producer, cells in places.items()}
         producers = self._lay_out(plan, floor_step, history_steps([group]) if reads else 0, widths)
-        sources = (structs.replace(each, cell=places[each.producer][each.cell]) for each in group.sources)
+
+        def wiring(sources: Iterable[Source]) -> Wiring:
+            return _wiring((structs.replace(s, cell=places[s.producer][s.cell]) for s in sources), producers)
+
         self.wirings = [Wiring([])] * len(plan.groups)
-        self.wirings[index] = Wiring([_tap(source, producers) for source in sources])
+        self.wirings[index] = wiring(group.sources)
+        self._banded = {index: wiring(banded)} if banded else {}
         saved, start = list[int](), 0
         for producer, each in enumerate(plan.groups):
             saved += [start + cell for cell in places.get(producer, ())]
             start += each.spec.output_cells
+        saved += [start + cell for cell in places.get(len(producers) - 1, ())]
         picks = {None: saved} | {table: list(places[len(plan.groups) + table]) for table in self._tables}
         self._picks = {source: np.array(cells, np.intp) for source, cells in picks.items()}
 

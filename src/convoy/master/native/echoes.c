@@ -177,10 +177,10 @@ int find_echoes(Solver *solver, const Member *member, const char *allowed, Echo 
         for (int p = 0; p < member->crossing_pins; p++) {
             const Pin *pin = solver->pins + member->first_pin + p; /* a scout knows only the rounded value of some */
             open[p] = *allowed++ && solver->signals[pin->signal].is_float && !is_stepped(solver, pin->signal) &&
-                      !pin->tap->conversion.resolution;
+                      !is_read_rounded(solver, pin);
         }
         const Model *model = solver->current[s];
-        if (solver->signals[s].is_float == model->is_whole || !(model->term_count || is_stepped(solver, s))) continue;
+        if (solver->signals[s].is_rounded || solver->signals[s].is_float == model->is_whole || !(model->term_count || is_stepped(solver, s))) continue;
         if (memchr(open, 1, member->crossing_pins) && hear(&choice, &push, member, s, open, true))
             hear(&choice, &push, member, s, open, false);
     }

@@ -73,8 +73,11 @@ static bool add_member(Solver *solver, PyObject *fields, PyObject *cells, PyObje
     *member = m, Py_INCREF(m.wiring), Py_INCREF(m.rows);
     for (; *signal < m.first_signal + m.signals; ++*signal) {
         Size cell = PyLong_AsSsize_t(PyList_GET_ITEM(cells, *signal));
+        bool is_rounded = cell < 0 && !PyErr_Occurred();
+        if (is_rounded) cell = ~cell;
         if (cell < 0 || cell >= m.rows->cells) return solver->member_count++, refuse(NULL, "no such signal"), false;
         solver->signals[*signal] = (Signal){solver->member_count, cell, .proven_low = INFINITY, .proven_high = -INFINITY,
+                                             .is_float = is_rounded, .is_rounded = is_rounded, .decimals = ALL_DECIMALS,
                                              .oldest.block = INT32_MAX, .first_at_once = -1};
     }
     solver->member_count++;
@@ -142,7 +145,7 @@ static PyObject *solver_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     ok = ok && order_signals(solver) && make_room(solver, front);
     for (const Pin *p = solver->pins; ok && p < solver->pins + solver->pin_count; p++)
         if (p->tap && !solver->signals[p->signal].guesses) ok = refuse(NULL, "a pin reads a signal that is not sent");
-        else if (p->tap && !p->tap->conversion.resolution) solver->signals[p->signal].rounding.is_read_unrounded = true;
+        else if (p->tap && !is_read_rounded(solver, p)) solver->signals[p->signal].rounding.is_read_unrounded = true;
     if (!ok) Py_CLEAR(solver);
     return (PyObject *)solver;
 }
@@ -246,11 +249,26 @@ static PyObject *solver_take(Solver *solver, PyObject *args) {
         for (Size step = from; step <= last; step++)
             widen(&is_float, answers[slot_of(&fixed, step)] = given[(step - first) * sent + i], &low, &high);
         signal->is_float = is_float;
+        if (from <= last) signal->decimals = decimals_of(answers[slot_of(&fixed, last)].value);
         watch_levels(solver, signal, from, last);
         signal->low = low, signal->high = high + 1e-6 * fabs(high); /* rounding alone is no range */
     }
     member->answered = last;
     return PyLong_FromSsize_t(count);
+}
+
+static PyObject *solver_rounded(Solver *solver, PyObject *args) {
+    int index;
+    const char *signals;
+    Size size;
+    const Member *member = PyArg_ParseTuple(args, "iy#", &index, &signals, &size) ? member_at(solver, index) : NULL;
+    PyObject *block = member ? PyBytes_FromStringAndSize(NULL, size) : NULL;
+    if (!block) return NULL;
+    Number *cells = memcpy(PyBytes_AS_STRING(block), signals, size);
+    for (int i = 0; i < member->sent_signals; i++)
+        for (Size at = i; solver->signals[member->first_signal + i].is_rounded && at < size / 8; at += member->sent_signals)
+            cells[at].value = to_decimals(cells[at].value);
+    return block;
 }
 
 /* Puts the indexes of pins in place of their numbers, and leaves out terms that have none. False if it is unsound. */
@@ -386,7 +404,7 @@ static PyMethodDef METHODS[] = {
     METHOD(solve, METH_VARARGS),    METHOD(take, METH_VARARGS),     METHOD(learn, METH_VARARGS),
     METHOD(inputs, METH_VARARGS),   METHOD(expected, METH_VARARGS), METHOD(strength, METH_VARARGS),
     METHOD(echoes, METH_VARARGS),   METHOD(watch, METH_VARARGS),    METHOD(seen, METH_NOARGS),
-    {NULL},
+    METHOD(rounded, METH_VARARGS),  {NULL},
 };
 
 static PyTypeObject SolverType = {
@@ -394,6 +412,8 @@ static PyTypeObject SolverType = {
     .tp_basicsize = sizeof(Solver), .tp_flags = Py_TPFLAGS_DEFAULT, .tp_new = solver_new,
     .tp_dealloc = (destructor)solver_free, .tp_methods = METHODS,
 };
+
+bool circuit_prepare(PyObject *module); /* circuit.c */
 
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, "convoy.master._native", NULL, -1};
 
@@ -403,6 +423,6 @@ PyMODINIT_FUNC PyInit__native(void) {
         (WiringType = (PyTypeObject *)PyObject_GetAttrString(wire, "Wiring")))
         module = PyModule_Create(&MODULE);
     Py_XDECREF(wire);
-    if (module && PyModule_AddType(module, &SolverType)) Py_CLEAR(module);
+    if (module && (PyModule_AddType(module, &SolverType) || !circuit_prepare(module))) Py_CLEAR(module);
     return module;
 }

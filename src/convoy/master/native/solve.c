@@ -85,15 +85,17 @@ static inline __attribute__((always_inline)) void guess_signal(const Solver *sol
         guess.bits = row_at(member->rows, step)[signal->cell];
     } else if (step <= member->answered) {
         guess = change && signal->is_float != model->is_whole ? corrected(signal, *answer, change) : *answer;
+        if (signal->is_rounded) guess.value = to_decimals(with_decimals(guess.value, decimals_of(answer->value)));
     } else if (signal->is_float) {
         guess = is_new || !solver->offsets[s] ? before : corrected(signal, before, solver->offsets[s]);
         *answer = corrected(signal, guess, -change);
+        if (signal->is_rounded) answer->value = with_decimals(answer->value, signal->decimals);
     } else {
         *answer = guess = !is_new && step - 1 > solver->front ? signal->guesses[slot_of(solver, step - 1)] : before;
     }
     signal->guesses[slot] = guess;
     /* Its own group's pins see what is left of the change after rounding, as those of other groups do. */
-    if (change && signal->is_float) changes_at(solver, step)[s] = guess.value - answer->value;
+    if (change && signal->is_float) changes_at(solver, step)[s] = guess.value - (signal->is_rounded ? to_decimals(answer->value) : answer->value);
     if (signal->is_float && !is_new) {
         solver->offsets[s] = guess.value - before.value;
         solver->moved[s] += fabs(solver->offsets[s]);

@@ -5,6 +5,7 @@
 #pragma once
 #include <stdbool.h>
 
+#include "../../wire/native/decimals.h"
 #include "../../wire/native/linear.h"
 #include "../../wire/native/rows.h"
 
@@ -45,6 +46,8 @@ typedef struct {
     Number *guesses, *answers;    /* rings of steps; NULL if only its own group reads it */
     Number *remainders;           /* the same, of its answers */
     bool is_float;                /* it has had a value that only a Float64 would have */
+    bool is_rounded;              /* by Convoy's solver. Its answers are then unrounded, as in decimals.h */
+    int decimals;                 /* of its last answer, if so */
     double low, high;             /* over its proven rows and its last answer */
     double proven_low, proven_high;
     Model oldest;                 /* serves the blocks that have none of their own, until one has */
@@ -145,6 +148,11 @@ static inline double difference_at(const Solver *solver, const Pin *pin, Number 
     const Signal *signal = solver->signals + pin->signal;
     double difference = pin->is_widened ? input.value - other.value : value_of(signal, input) - value_of(signal, other);
     return isnan(difference) && input.bits == other.bits ? 0 : difference;
+}
+
+/* Of a pin that crosses. */
+static inline bool is_read_rounded(const Solver *solver, const Pin *pin) {
+    return pin->tap->conversion.resolution || solver->signals[pin->signal].is_rounded;
 }
 
 static inline bool reads_a_plain_guess(const Solver *solver, const Pin *pin, Size step) {

@@ -14,6 +14,7 @@ void judge_models(Solver *solver, const Member *member, Size first, Size from, S
     for (int i = 0, s = member->first_signal; i < member->sent_signals; i++, s++) {
         Signal *signal = solver->signals + s;
         double foretold = 0, agreed = 0, fine = FINE * fmax(-signal->low, signal->high);
+        if (signal->is_rounded && signal->decimals <= MOST_DECIMALS) fine = fmax(fine, 4 / TENS[signal->decimals]);
         for (Size step = from; step <= last; step++) {
             double old = value_of(signal, signal->answers[slot_of(solver, step)]);
             double guessed = value_of(signal, signal->guesses[slot_of(solver, step)]) - old;

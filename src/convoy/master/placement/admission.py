@@ -39,6 +39,13 @@ class Admission:
         self._shares = shares
         self._wait_s = 0.0
         self._credit = _BURST_RUNS
+        self._spare = 0  # the room that the last tick has left
+
+    def lets_in(self, opening: Applicant) -> bool:
+        """Whether a run that has just come need not wait for the next tick."""
+        if is_due := opening.wants_admission and self._spare > 0:
+            self._spare, self._credit = self._spare - 1, self._credit - 1
+        return is_due
 
     def tick(
         self, openings: Collection[tuple[Rank, Owner, Applicant]], running: Iterable[Owner], wait_s: float
@@ -50,13 +57,14 @@ class Admission:
         ready = (each for each in openings if each[2].wants_admission)
         for rank, owner, opening in sorted(ready, key=lambda each: each[0], reverse=True):
             queues.setdefault(owner, []).append((rank, opening))
+        initialising = sum(opening.phase == "exchanging" for _, _, opening in openings)
+        room, chosen = min(self._credit, _MOST_INITIALISING - initialising), list[Applicant]()
+        self._spare = room - sum(map(len, queues.values()))
         if not queues:
             return []
         admitted = Counter(running)
         admitted.update(owner for _, owner, each in openings if each.phase in ("exchanging", "reserving"))
         companies = Counter(company for company, _ in admitted.elements())
-        initialising = sum(opening.phase == "exchanging" for _, _, opening in openings)
-        room, chosen = min(self._credit, _MOST_INITIALISING - initialising), list[Applicant]()
 
         def turn(owner: Owner) -> tuple[float, int, int, Rank]:
             rank = queues[owner][-1][0]

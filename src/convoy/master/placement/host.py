@@ -3,13 +3,13 @@
 from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from math import inf
 
 from convoy.capabilities import Software
 from convoy.scenario.model import platforms
 from convoy.scenario.model.plan import Group, UnitSpec
 from convoy.wire.messages.hosting import PLACE_STEPS_PER_S, Load, Offer, Offered
 
-HEARD_S = 0.7  # a host that has spoken so long after another fell silent does not share its outage
 SUSPECT_S = 1.2  # of silence: two heartbeats are missing
 UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
 DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere
@@ -45,12 +45,17 @@ class Host:
     models: dict[tuple[str, str], Offered] = field(default_factory=dict)  # by name and hash
     load: Load = field(default_factory=lambda: Load(0.0))
     round_trip_s: float = 0.0
+    least_trip_s: float = inf  # on this connection, which is the distance without any load
     trips_s: deque[float] = field(default_factory=lambda: deque(maxlen=_TRIP_SAMPLES))  # its heartbeats' last
     promised_cores: float = 0.0  # asked of it by this broker, and perhaps not in its load yet
     late_s: float = 0.0  # what its heartbeats take beyond the round trip
     # As `moves.review` last judged it:
-    lagging_reviews: float = 0
+    lagging_reviews: int = 0
+    rival_cores: float = 0.0  # while copies are to leave it: the cores of all hosts that lag
+    relieved_s: float = float("-inf")  # when that last was not 0...
+    borne_cores: float = 0.0  # ...and the work that it could bear then
     slow_until_s: float = float("-inf")
+    slow_wait_s: float = 0.0  # the longest that work has waited there since it was found slow
 
     @property
     def reachable(self) -> bool:
@@ -65,11 +70,6 @@ class Host:
     def lag_s(self) -> float:
         """What it adds to each exchange, beyond the work itself."""
         return self.late_s + self.load.lag_s
-
-    @property
-    def steady_share(self) -> float:
-        """Of its cores, what its groups want."""
-        return self.load.steady_cores / self.offer.cores
 
     @property
     def short_of_cpu(self) -> bool:
@@ -122,10 +122,6 @@ class Host:
             if (each := self.offered(unit)) and each.seats is not None and counts[unit.model] > each.seats:
                 return True
         return False
-
-    def claims_seats(self, group: Group) -> bool:
-        """Whether any of those limits is for all its supplier's hosts together."""
-        return any((each := self.offered(u)) and each.shared_seats is not None for u in group.spec.units)
 
     def contains(self, group: Group) -> bool:
         """Whether the group's models keep to their own memory and folders."""

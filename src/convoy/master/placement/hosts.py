@@ -3,12 +3,11 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from random import Random
-from statistics import median
 
 from convoy.master.placement import packing
 from convoy.master.placement.host import JUST_NOW_S, REST_S, UNREACHABLE_S, Host
 from convoy.scenario.model.plan import Group, Plan
-from convoy.wire.messages.hosting import Level, Load, Offer, Offered, Pulse
+from convoy.wire.messages.hosting import Load, Offer, Offered, Pulse
 from convoy.wire.messages.status import HostStatus
 
 _RETIRED_S = 600.0  # after so long a silence, no run is accepted in the hope that a host returns changed...
@@ -100,7 +99,7 @@ class Hosts:
         if load.echo_s and (sample_s := now_s - load.echo_s) > 0:
             # Queues only ever add to a round trip, so it is the least of late. A new route shows in seconds.
             host.trips_s.extend([sample_s] * (REST_S + 1 if host.rests else 1))
-            host.round_trip_s = min(host.trips_s)
+            host.round_trip_s, host.least_trip_s = min(host.trips_s), min(host.least_trip_s, sample_s)
             host.late_s += (min(sample_s - host.round_trip_s, 0.25) - host.late_s) / 10
 
     @property
@@ -125,6 +124,10 @@ class Hosts:
         return frozenset(
             s for s, hosts in suppliers if any(h.connected and h.quiet_s < JUST_NOW_S for h in hosts)
         )
+
+    def is_long_silent(self, supplier: str) -> bool:
+        """Whether other brokers would no longer claim to hear it, if it had died."""
+        return all(host.quiet_s >= JUST_NOW_S for host in self.by_supplier.get(supplier, ()))
 
     def heard_counts(self) -> dict[str, int]:
         """By supplier, how many of its hosts are reachable."""
@@ -188,21 +191,18 @@ class Hosts:
         del self._by_name[host.name]
         self.by_supplier[host.supplier].remove(host)
 
-    def pulses(self, supplier: str, now_s: float) -> Callable[[Host, Level | None], Pulse]:
+    def pulses(self, supplier: str, now_s: float) -> Callable[[Host], Pulse]:
         """Makes the present Pulse for any of the supplier's hosts."""
         hosts = [each for each in self.by_supplier[supplier] if each.reachable]
         cores = {host: host.offer.cores for host in hosts if not host.load.draining}
         all_cores, rest_s = sum(cores.values()), 0 if self.is_watched(supplier) else REST_S
-        usual_steps_per_s = median([h.load.steps_per_s for h in hosts if h.load.steps_per_s] or [0.0])
         lists = self._unfaithful, self._unlike_scouts, self._lost_scouts
         unfaithful, unlike, lost = (sorted(each[supplier]) for each in lists)
         shares = {name: each for name, each in self.shares.items() if name in self.customers[supplier]}
 
-        def pulse(host: Host, level: Level | None) -> Pulse:
+        def pulse(host: Host) -> Pulse:
             heir_cores = max(all_cores - cores.get(host, 0.0), 0.0)
-            return Pulse(
-                now_s, heir_cores, level, unfaithful, usual_steps_per_s, unlike, lost, rest_s, shares
-            )
+            return Pulse(now_s, heir_cores, unfaithful, unlike, lost, rest_s, shares)
 
         return pulse
 
@@ -246,9 +246,7 @@ class Hosts:
         costs = {host: cost(host) for host in [h for h in candidates if h.could_hold(group)] or candidates}
         best = min(costs, key=costs.__getitem__)
         as_fit = [host for host in costs if costs[host][:-1] == costs[best][:-1]] if orphan else []
-        if len(as_fit) > 2:
-            return min(self.random.sample(as_fit, 2), key=costs.__getitem__)
-        return best
+        return min(self.random.choices(as_fit, k=2), key=costs.__getitem__) if as_fit else best
 
     def distrust_snapshots(self, supplier: str, builds: Iterable[str]) -> None:
         """These builds get no more. Hosts and brokers pass that on to each other."""

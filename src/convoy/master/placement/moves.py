@@ -1,115 +1,119 @@
-"""When groups should leave a host, and for which other.
+"""When copies should leave a host, and for which others. See journal/one-scheduler.md.
 
-Masters share no view but the hosts' reports. From those each can tell that a host is draining or slow, and
-move its own groups off it. A host that is only busy names those that should leave
-(host/admission/shedding.py).
+Copies move only to end a wait. A host that lags far more than some others, whether it is busy, weak or slow,
+hands over as much work as those have cores to spare. Masters share no view but the hosts' reports. So each
+works out the same share, and draws that many of its own copies by lot.
 """
 
 from math import inf
-from statistics import median
+from random import Random
+from statistics import fmean, median
 from zlib import crc32
 
 from convoy.master.placement.host import Host
-from convoy.wire.messages.hosting import Level, Taker
 from convoy.wire.messages.stepping import Outlook
 
-_MOST_TAKERS = 8
 _SLACK_STEPS = 64
 _LEAST_LEFT_S = 10.0  # a run that will end sooner after a move gains nothing by it
 
-_BUSIER = 1.1  # than the supplier's mean, and...
-_BUSIER_SHARE = 0.03  # ...by this share of its cores
-_AS_BUSY = 0.9
-_SLOWER = 2.5  # times the lag of the supplier's other hosts, and...
-_SLOWER_ROUND_TRIPS = 0.1  # ...by this much
-_SLOWER_S = 0.003
-_DOUBT_REVIEWS = 3  # a host may lag in so many, and then...
-_FLIGHT_REVIEWS = 3  # ...loses all its groups over so many more
-_FAR_SLOWER = (
-    10.0  # times their lag. Below it the flight is slower, and ends once the host can serve the rest
-)
-_STILL_SLOWER = 1.25  # takes the place of _SLOWER, once a host has been found slow
+_SLOWER = 2.5  # times another host's wait, and more than the mean...
+_SLOWER_ROUND_TRIPS = 0.1  # ...by this much...
+_SLOWER_S = 0.003  # ...or this...
+_REVIEWS = 4  # ...in so many reviews on end
+_SETTLING_REVIEWS = 2  # more after a move, until the hosts' reports show it
+_SLICE_S = 0.02  # what a copy that waits for a core counts as
+_FULL_WAIT_S = 0.05  # a host on which work waits so long does all that it can, and may lose all
+_SLOW_SHARE = 0.25  # of its cores. A host that lags far more than most, and gets less done, is slow
+_WATCHED_S = 10.0  # after a round, it is found so at once
 _PROBATION_S = 120.0  # an emptied host cannot show that it is still slow
-_REFILL_S = 120.0  # after that, until it is offered as much at once as any other
+_REMEMBERED_S = 600.0  # nor one with less work how much it could bear
 
 
-def review(hosts: list[Host], now_s: float) -> dict[Host, Level]:
-    """Judge one supplier's hosts against each other. Call it every second. Gives what to tell the busier."""
-    hosts = [host for host in hosts if host.reachable and not host.load.draining]
-    sound = [host for host in hosts if not host.slow_until_s > now_s]
-    _find_slow(hosts, sound, now_s)
-    return _levels([host for host in hosts if not _fleeing_share(host)], now_s)
-
-
-def _find_slow(hosts: list[Host], sound: list[Host], now_s: float) -> None:
-    cores = sum(host.offer.cores for host in sound) or 1.0
-    mean_wanted = sum(host.load.wanted_cores for host in sound) / cores
-    mean_busy = sum(host.load.busy_cores for host in sound) / cores
-    working = {host: host.lag_s for host in sound if host.load.units}
-    lags_s = sorted(working.values())
+def review(hosts: list[Host], now_s: float) -> None:
+    """Judge one supplier's hosts against each other. Call it every second."""
     for host in hosts:
-        others = lags_s.copy()
-        if host in working:
-            others.remove(working[host])
-        margin_s = max(_SLOWER_S, _SLOWER_ROUND_TRIPS * host.round_trip_s)
-        # Work piles up on a slow host too. One that lags because it has more than its share also does more.
-        worth = host.offer.cores * max(host.load.slowdown, 1.0)
-        wants_more = host.load.wanted_cores / worth > max(mean_wanted * _BUSIER, mean_wanted + _BUSIER_SHARE)
-        overloaded = wants_more and host.load.busy_cores / worth >= mean_busy * _AS_BUSY
-        usual_s = median(others) if others else inf
-        was_slow = now_s < host.slow_until_s + _REFILL_S
-        if host.lag_s > (_STILL_SLOWER if was_slow else _SLOWER) * usual_s + margin_s and not overloaded:
-            flees = host.lagging_reviews >= _DOUBT_REVIEWS
-            more = host.lag_s / max(_FAR_SLOWER * usual_s, host.lag_s) if flees else 1
-            host.lagging_reviews = min(host.lagging_reviews + more, _DOUBT_REVIEWS + _FLIGHT_REVIEWS)
-        else:
-            host.lagging_reviews = host.lagging_reviews - 1 if _fleeing_share(host) else 0
-        if _fleeing_share(host):
-            host.slow_until_s = now_s + _PROBATION_S
-        elif was_slow and host.lag_s > usual_s + _SLOWER_S:  # it has all that it can serve
-            host.slow_until_s = max(host.slow_until_s, now_s)
+        host.rival_cores = 0.0
+    hosts = [host for host in hosts if host.reachable and not host.load.draining]
+    waits_s = [_wait_s(host) for host in hosts if host.slow_until_s <= now_s] or [inf]
+    usual_s = median(waits_s)
+    for host in hosts:
+        # An emptied host cannot lag, so its last wait is compared with the others' present ones.
+        if host.slow_until_s <= now_s or host.slow_wait_s <= _SLOWER * usual_s < inf:
+            host.slow_until_s, host.slow_wait_s = -inf, 0.0
+    least_s, mean_s = min(waits_s), fmean(waits_s)
+    lagging = [host for host in hosts if _lags(host, least_s) and _wait_s(host) > mean_s + _margin_s(host)]
+    for host in hosts:
+        goes_on = host.lagging_reviews < 0 or host in lagging
+        host.lagging_reviews = host.lagging_reviews + 1 if goes_on else 0
+    for host in lagging:
+        is_due = host.lagging_reviews >= _REVIEWS
+        if (is_due or now_s < host.relieved_s + _WATCHED_S) and _is_slow(host, hosts):
+            host.slow_until_s, host.slow_wait_s = now_s + _PROBATION_S, max(host.slow_wait_s, _wait_s(host))
+            spare_cores = sum(_spare_cores(each, now_s) for each in _takers(host, hosts, now_s))
+            is_due |= spare_cores > 2 * _done_cores(host)  # with room for all, none waits for its round
+        if is_due:
+            host.rival_cores, host.relieved_s = sum(each.offer.cores for each in lagging), now_s
+            host.borne_cores = _done_cores(host) if _wait_s(host) >= _FULL_WAIT_S else host.offer.cores
+            note_leaving(host)
 
 
-def _fleeing_share(host: Host) -> float:
-    """Of its groups, those that should have left by now."""
-    return max(host.lagging_reviews - _DOUBT_REVIEWS, 0) / _FLIGHT_REVIEWS
+def _is_slow(host: Host, hosts: list[Host]) -> bool:
+    usual_s = median([_wait_s(each) for each in hosts if each is not host])
+    return _wait_s(host) > _SLOWER * usual_s and _done_cores(host) < _SLOW_SHARE * host.offer.cores
 
 
-def _levels(hosts: list[Host], now_s: float) -> dict[Host, Level]:
-    """Deals each host below the mean to one above it, so that no two fill the same.
+def _leaving_share(host: Host, takers: list[Host], now_s: float) -> float:
+    """Of its copies. The hosts that lag share the takers' spare cores, and fill at most half at a time."""
+    all_cores = host.rival_cores + max(sum(each.offer.cores for each in takers), host.rival_cores)
+    handed_cores = sum(_spare_cores(each, now_s) for each in takers) * host.offer.cores / all_cores
+    share = handed_cores / _done_cores(host) if handed_cores < _done_cores(host) else 1.0
+    return share if host.slow_until_s > now_s else min(share, _wait_s(host) / _FULL_WAIT_S)
 
-    A host that was slow counts with a growing part of its cores. So it is filled a little at a time, and its
-    lag can stop that before it is slow again.
-    """
-    shares = {host: host.steady_share for host in hosts}
-    sound = [host for host in hosts if host.slow_until_s < now_s]
-    if not sound:
-        return {}
-    cores = {host: host.offer.cores * min((now_s - host.slow_until_s) / _REFILL_S, 1.0) for host in sound}
-    mean = sum(shares[host] * cores[host] for host in sound) / sum(cores.values())
-    excess = {host: share - mean for host, share in shares.items() if share > mean}
-    levels = {host: Level(mean, shares[host], []) for host in excess}
-    for taker in sorted((host for host in sound if shares[host] < mean), key=shares.__getitem__):
-        givers = (
-            host
-            for host, level in levels.items()
-            if len(level.takers) < _MOST_TAKERS and not host.models.keys().isdisjoint(taker.models)
-        )
-        if giver := max(givers, key=excess.__getitem__, default=None):
-            levels[giver].takers.append(Taker(taker.name, cores[taker], shares[taker]))
-            excess[giver] -= (mean - shares[taker]) * cores[taker] / giver.offer.cores
-    return levels
+
+def _wait_s(host: Host) -> float:
+    """A copy with many steps in hand shows no lag, but wants more CPU. Second copies do so in bursts."""
+    busy, wanted = (each / host.offer.cores for each in (host.load.busy_cores, host.load.wanted_cores))
+    return host.lag_s + _SLICE_S * max(wanted - busy, 0.0) * min(busy, 1.0) ** 2
+
+
+def _margin_s(host: Host) -> float:
+    """Some waiting comes with much work."""
+    busy = min(_done_cores(host) / host.offer.cores, 1.0)
+    return max(_SLOWER_S, _SLOWER_ROUND_TRIPS * host.round_trip_s) * (1 + busy)
+
+
+def _lags(host: Host, others_s: float) -> bool:
+    return _wait_s(host) > _SLOWER * others_s + _margin_s(host)
+
+
+def _done_cores(host: Host) -> float:
+    """Its work, as it would be on a processor that is not throttled."""
+    return host.load.busy_cores / max(host.load.slowdown, 1.0)
+
+
+def _spare_cores(host: Host, now_s: float) -> float:
+    most_cores = host.borne_cores if now_s < host.relieved_s + _REMEMBERED_S else host.offer.cores
+    return max(min(most_cores - _done_cores(host), host.offer.cores - host.load.busy_cores), 0.0)
+
+
+def _takers(giver: Host, hosts: list[Host], now_s: float) -> list[Host]:
+    quicker = (host for host in hosts if host.slow_until_s <= now_s and _lags(giver, _wait_s(host)))
+    return [host for host in quicker if _spare_cores(host, now_s) > 0]
+
+
+def note_leaving(host: Host) -> None:
+    """Call it while a copy is on its way from this host, so that no others follow for the same reason."""
+    host.lagging_reviews = -_SETTLING_REVIEWS
 
 
 def is_worth_it(outlook: Outlook, steps_left: int, steps_per_s: float) -> bool:
-    """Whether its host asks for a move that would be done well before the run ends."""
-    return bool(outlook.move_to) and steps_left > steps_per_s * (outlook.move_s + _LEAST_LEFT_S)
+    """Whether a move would be done well before the run ends."""
+    return steps_left > steps_per_s * (outlook.move_s + _LEAST_LEFT_S)
 
 
-def is_due(copy: str, host: Host, outlook: Outlook | None) -> bool:
-    """Whether this copy should leave its host now."""
-    wished = outlook is not None and outlook.move_to is not None
-    return host.reachable and (host.load.draining or wished or lot(copy) < _fleeing_share(host))
+def is_due(host: Host, is_worth_it: bool) -> bool:
+    """Whether a copy should look for `destinations` now."""
+    return host.reachable and (host.load.draining or (is_worth_it and host.rival_cores > 0))
 
 
 def lot(name: str) -> float:
@@ -117,18 +121,18 @@ def lot(name: str) -> float:
     return crc32(name.encode()) / 2**32
 
 
-def destinations(here: Host, outlook: Outlook | None, candidates: list[Host], now_s: float) -> list[Host]:
-    """For a copy that `is_due`. Its host's wish gets one try."""
-    others = [host for host in candidates if host is not here]
-    sound = others if here.load.draining else [host for host in others if host.slow_until_s <= now_s]
-    if outlook is None or outlook.move_to is None:
-        return sound
-    wish, outlook.move_to = outlook.move_to, None
+def destinations(copy: str, here: Host, candidates: list[Host], now_s: float) -> list[Host]:
+    """Empty if the copy is not among those that leave."""
     if here.load.draining:
-        return sound
-    # The host that it names may lack this group's models.
-    roomy = [h for h in sound if h.steady_share + outlook.cores / h.offer.cores < here.steady_share]
-    return [host for host in roomy if host.name == wish] or roomy
+        return [host for host in candidates if host is not here]
+    takers = _takers(here, candidates, now_s)
+    return takers if lot(f"{here.relieved_s} {copy}") < _leaving_share(here, takers, now_s) else []
+
+
+def drawn(here: Host, hosts: list[Host], random: Random, now_s: float) -> list[Host]:
+    """One of a copy's `destinations`, by their spare cores, as every master would find the same emptiest."""
+    weights = [_spare_cores(host, now_s) for host in hosts]
+    return random.choices(hosts, weights) if any(weights) and not here.load.draining else hosts
 
 
 def takeover_steps(target: Host, draining: bool, steps_per_s: float) -> float:

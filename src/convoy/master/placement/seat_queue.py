@@ -33,7 +33,6 @@ class SeatQueue:
     def __init__(self) -> None:
         self.unseated: set[tuple[str, str]] = set()  # by supplier and copy
         self.short: set[tuple[str, str]] = set()  # those of them whose own models lack seats
-        self.overdrawn: set[tuple[str, str]] = set()  # those whose models are held beyond a lowered quota
         self.awaited: set[_Queue] = set()
         self._turns: dict[_Party, tuple[set[Model], int]] = {}  # what each waits for, and its misses
 
@@ -48,7 +47,6 @@ class SeatQueue:
         for (_, model), count in held.items():
             in_all[model] += count
         before, self._turns, self.unseated, self.short = self._turns, {}, set(), set()
-        self.overdrawn = set()
         awaited = self.awaited
         awaited.clear()
         for party, members in sorted(parties.items(), key=lambda item: (item[1][0].turn, item[0])):
@@ -65,10 +63,6 @@ class SeatQueue:
                 in_all.update(needs)
                 held.update({(customer, model): count for model, count in needs.items()})
                 continue
-            if not all(
-                q.allows_all(in_all[m]) and q.allows_customer(held[customer, m]) for m, q in quotas.items()
-            ):
-                self.overdrawn.update((supplier, claim.copy) for supplier, claim, *_ in members)
             for supplier, claim, *_ in members:
                 self.unseated.add((supplier, claim.copy))
                 if any((supplier, name) in lacking for name in claim.instances):

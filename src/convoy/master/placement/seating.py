@@ -64,10 +64,6 @@ class Seating:
         """Likewise, and not merely for those that its run lacks elsewhere."""
         return (supplier, copy) in self._queue.short
 
-    def is_overdrawn(self, supplier: str, copy: str) -> bool:
-        """Likewise, and more are in use than its owner now allows, so one that is given up frees none."""
-        return (supplier, copy) in self._queue.overdrawn
-
     def can_spare(self, host: Host, group: Group, one_more: bool) -> bool:
         """Whether nobody waits for the group's seats, or might unseen, and they allow `one_more` copy."""
         for unit in group.spec.units:

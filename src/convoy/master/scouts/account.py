@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from convoy.master.scouts.tuning import STAKE
 
-_WORTH = 1.4  # scouts must make the loop this much faster
+WORTH = 1.4  # scouts must make the loop this much faster
 _MOST_CREDIT = 512  # by which they may fall short of that, however well they did before
 _FAILURE_ROUNDS = 8  # that a loop may wait for scouts that hang or crash, before it gives them up
 _LEAST_REST = 128  # four times as long after each try
@@ -52,7 +52,7 @@ class Account:
     def open(self, remaining_rounds: float, depth: float) -> None:
         share = STAKE * _LEAST_REST / self._next_rest  # so all tries lose little more than the first
         self._stake = min(share * remaining_rounds, _MOST_CREDIT)
-        self._credit, self._filling_passes = max(self._stake, _WORTH * depth), depth
+        self._credit, self._filling_passes = max(self._stake, WORTH * depth), depth
 
     def close(self) -> None:
         self.rest, self._next_rest = self._next_rest, 4 * self._next_rest
@@ -66,7 +66,7 @@ class Account:
         own_cost = whole_cost if least else passes * (1 + slowest.cpu_s / plain_s)
         self._note_loss(own_cost - gain)
         self._filling_passes -= passes
-        profit = gain - _WORTH * (own_cost if self._filling_passes > 0 else whole_cost)
+        profit = gain - WORTH * (own_cost if self._filling_passes > 0 else whole_cost)
         self._credit = min(self._credit + profit, _MOST_CREDIT)
         self._stake = min(self._stake + max(profit, 0.0), _MOST_CREDIT)
 

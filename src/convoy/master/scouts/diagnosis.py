@@ -11,7 +11,7 @@ from math import frexp, log2
 
 from convoy.master._native import Solver
 from convoy.master.exact.marks import Marks, Stage
-from convoy.master.scouts.layout import named_inputs, signals_of
+from convoy.master.scouts.layout import is_rounded, named_inputs, signals_of
 from convoy.master.scouts.member import Member
 from convoy.scenario.model.plan import Plan
 from convoy.wire.messages.status import LoopLimit, ProofStop, StopCause, WaitCause
@@ -21,6 +21,7 @@ _RECENT = 0.75  # what is kept of the recent waits at each look
 _NEAR_ROUNDS = 6  # a jump within so many rounds' worth of steps has the proof waiting behind it
 _OFTEN, _LEAST_ROUNDS = 0.1, 24  # of the rounds, and at least
 _NAMED_STOPS = 6
+_SOLVERS_BITS = 48  # what a signal that Convoy's solver rounds counts as: it keeps its digits even near 0
 _LONG_WAIT_TRIPS = 3.0  # a wait that outweighs even noise and jumps
 
 _Waits = defaultdict[tuple[WaitCause, Member], float]  # in seconds, summed over looks
@@ -46,6 +47,7 @@ class Diagnosis:
     def __init__(self, stage: Stage, members: list[Member], plan: Plan) -> None:
         self._stage, self._members, self._plan = stage, members, plan
         self._signals = [_Signal(*signal) for signal in signals_of(stage)]
+        self._solvers_signals = sum(is_rounded(each.marks, each.cell) for each in self._signals)
         self._rounds = self._looked_rounds = self._newton_rounds = 0
         self.is_noisy = False  # as of the last look
         self.rounded_bits = 0.0  # the same: what a resolution leaves of its signal, on average
@@ -70,6 +72,7 @@ class Diagnosis:
             signal.size = max(signal.size, size)
         self.is_noisy = self._stop()[0] == "noise"
         bits = [log2(each.size) - log2(resolution) for each, resolution in self._rounded if each.size]
+        bits += [_SOLVERS_BITS] * self._solvers_signals
         self.rounded_bits = sum(bits) / max(len(bits), 1)
         self._recent_looks = _RECENT * self._recent_looks + 1
         for member in self._members:
@@ -155,7 +158,7 @@ class Diagnosis:
     @cached_property
     def _names(self) -> dict[tuple[int, int], str]:
         """By group and cell. An array's cells all have its name."""
-        outputs = {connection.target: connection.source for connection in self._plan.connections}
+        outputs = {connection.key: connection.source for connection in self._plan.connections}
         return {
             (source.producer, source.cell): outputs[name]
             for marks in self._stage.groups

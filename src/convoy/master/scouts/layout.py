@@ -8,7 +8,7 @@ from convoy.master._native import Solver
 from convoy.master.exact.marks import Marks, Stage
 from convoy.master.exact.sheet import Sheet
 from convoy.scenario.model import elements
-from convoy.scenario.model.plan import Feed, Group
+from convoy.scenario.model.plan import Feed, Group, connection_key
 from convoy.scenario.model.schedule import Schedule
 
 # A round's work and the solver's memory grow with these, in part by their square, on the broker's one thread.
@@ -19,7 +19,7 @@ _PLAIN_STEPS_WORK = 65_536
 class Layout(NamedTuple):
     """A group's cells, as Int32s."""
 
-    signals: bytes  # its outputs that another group of the loop reads
+    signals: bytes  # its outputs that another group of the loop reads, as `_asked` gives them
     pins: bytes  # its inputs that another group of the loop gives
 
 
@@ -36,9 +36,9 @@ def _inside_feeds(marks: Marks) -> list[tuple[int, Feed, int]]:
 
 
 def named_inputs(group: Group) -> list[tuple[str, int]]:
-    """For each cell of its input row: the input, and the cell's place in that."""
+    """For each cell of its input row: its connection's key, and the cell's place in the input."""
     names = {
-        feed.cell: elements.named(f"{unit.name}.{feed.variable}", feed.index)
+        feed.cell: connection_key(elements.named(f"{unit.name}.{feed.variable}", feed.index), feed.term)
         for unit in group.spec.units
         for feed in unit.feeds
         if not feed.inside
@@ -57,9 +57,20 @@ def too_wide(stage: Stage) -> str | None:
     return None
 
 
+def is_rounded(marks: Marks, cell: int) -> bool:
+    """Whether Convoy's solver rounds this output."""
+    return any(first <= cell < end for first, end in marks.group.rounded_cells)
+
+
+def _asked(marks: Marks, cell: int) -> int:
+    """Scouts give such an output unrounded."""
+    return ~cell if is_rounded(marks, cell) else cell
+
+
 def layout_of(marks: Marks) -> Layout:
     pins = _pins(marks, {member.index for member in marks.stage.groups})
-    return Layout(marks.signal_cells, array("i", pins).tobytes())
+    signals = [_asked(marks, cell) for cell in array("i", marks.signal_cells)]
+    return Layout(array("i", signals).tobytes(), array("i", pins).tobytes())
 
 
 def signals_of(stage: Stage) -> list[tuple[Marks, int]]:
@@ -94,14 +105,16 @@ def new_solver(stage: Stage, sheet: Sheet) -> Solver:
                 min(suppliers.index(marks.group.supplier), 255),
             )
         )
-    return Solver(members, [cell for _, cell in signals], pins, min(marks.proven for marks in stage.groups))
+    return Solver(
+        members, [_asked(*signal) for signal in signals], pins, min(marks.proven for marks in stage.groups)
+    )
 
 
 def rounded_share(stage: Stage) -> float:
-    """Of the loop's pins, those that have a resolution."""
-    inside = {marks.index for marks in stage.groups}
-    sources = [marks.group.sources[cell] for marks in stage.groups for cell in _pins(marks, inside)]
-    return sum(bool(source.resolution) for source in sources) / len(sources)
+    """Of the loop's pins, those that a resolution or Convoy's solver rounds."""
+    inside = {marks.index: marks for marks in stage.groups}
+    sources = [marks.group.sources[cell] for marks in stage.groups for cell in _pins(marks, set(inside))]
+    return sum(bool(s.resolution) or is_rounded(inside[s.producer], s.cell) for s in sources) / len(sources)
 
 
 def plain_steps(stage: Stage) -> float:

@@ -18,9 +18,10 @@ from convoy.wire.messages.stepping import Guess, Scouted
 _EXCHANGE_CPU_S, _EXCHANGE_BYTES = 0.0005, 400
 _COLD_STEPS = 64
 _CHEAP_STEPS = 2000  # that cheap models take within a round trip
-# A round is timed by the groups in cycles of some strength. It waits for an answer that takes up to so many
-# times their usual one: from one of them, and from any other group.
+# A round is timed by the groups in cycles of some strength. It waits for a group whose round trip takes up
+# to so many times their usual answer: for one of them, and for any other group.
 _CYCLE_STRENGTH, _PROMPT, _PROMPT_WEAK = 0.01, 1.3, 1.12
+_PROMPT_WITH_WORK = 1.6  # the same for its whole answer, as the proof stands still without that
 
 
 class Lately(NamedTuple):
@@ -99,7 +100,8 @@ class Member:
 
     def is_prompt(self, usual_s: float) -> bool:
         """Whether a round can afford to wait for it."""
-        return self.answer_s <= usual_s * (_PROMPT if self.strength > _CYCLE_STRENGTH else _PROMPT_WEAK)
+        most_trip_s = usual_s * (_PROMPT if self.strength > _CYCLE_STRENGTH else _PROMPT_WEAK)
+        return self.round_trip_s <= most_trip_s and self.answer_s <= usual_s * _PROMPT_WITH_WORK
 
     def note_end(self, end_step: int) -> None:
         """Of the window. Answers beyond it are dropped, and must be asked for again once it has grown."""
@@ -162,7 +164,7 @@ class Member:
         solver.learn(self.index, scouted.models)
         if tame:
             consumed = memoryview(inputs.rows)[skipped * self._row_bytes : (skipped + tame) * self._row_bytes]
-            proof.take(self.marks, Trial(first, tame, consumed), signals)
+            proof.take(self.marks, Trial(first, tame, consumed), solver.rounded(self.index, signals))
         if tame < count:
             self._told_echoes, self.lame = None, tame == 0
         return first - 1 + tame

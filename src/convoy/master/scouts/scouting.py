@@ -21,6 +21,7 @@ from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.progress import Progress
 from convoy.master.scouts.standings import Standings
 from convoy.master.scouts.thrift import TOO_DEAR, Thrift
+from convoy.master.scouts.tries import GUESS_S, PLAIN_EXCHANGE_S, UNPAID, WAITS, Try
 from convoy.master.scouts.window import Round, Window
 from convoy.master.surroundings import Clock
 from convoy.wire.formats.records import Job
@@ -32,6 +33,7 @@ _FIRST_BYTES = 64 << 10  # the same at first, before anything is known of its li
 _FEED_S = 0.4  # real steps go with a guess this often, or alone a little later
 _RARE_FEED_S, _MANY_ROUNDS = 1.0, 300  # the same where cores are short, or after so many rounds
 _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for half a window of them
+_TRY_STEPS = 256  # the longest window of a loop that tries scouts for its batch
 _STUCK_S = 3.0
 _PATIENCE_S = 0.5  # while an answer takes longer than this and a round trip, the loop takes plain steps too
 _CROWD_GAP_S = 0.4  # but only this often if it is queued as usual, since they would lengthen that queue
@@ -69,7 +71,15 @@ class Scouting:
         rounded_share = layout.rounded_share(stage)
         first_steps, most_steps = _FIRST_BYTES // step_bytes, _WINDOW_BYTES // step_bytes
         self.window = Window(first_steps, most_steps, self._plain_steps, off, is_rounded=rounded_share > 0.5)
-        if stage.released > 0:
+        # Tools' exports mostly have adaptive solvers, which scouts help only behind resolutions.
+        is_doubted = not (self.window.is_rounded or set(stage.units).isdisjoint(exact.plan.stated.integrable))
+        self._tries = standings.tries(job, is_doubted)
+        self._tries.add_loop(
+            self._plain_round_cpu_s() * (exact.plan.steps - stage.released) / self._plain_steps
+        )
+        self._try: Try | None = None  # while a loop of a batch has scouts
+        self._waits_to_try, self._round_cpu_s = False, 0.0
+        if stage.released > (job.branch.step if job.branch else 0):  # so it has been taken over
             self.window.inherit(lot(job.id))
         self._nudge = _NUDGE_WITH_RESOLUTIONS if rounded_share else _NUDGE
         self._news = self._starved = self._failed = False  # since the last round
@@ -148,6 +158,9 @@ class Scouting:
             self.window.back_off(reason)
         if not self.window.steps:
             self.recall()
+            if self._try:
+                self._tries.end(self._try, self._clock.now_s)
+                self._try = None
 
     def recall(self) -> None:
         """End the scouts and forget the guesses. The next tick sends out new ones, if the window allows."""
@@ -189,6 +202,8 @@ class Scouting:
         supply = min([self._feeder.ceiling, *[marks.outer_limit for marks in self._stage.groups]])
         earlier = self._earlier_rows(front)
         window_steps = self._thrift.window_steps or self.window.steps
+        if self._try and self._tries.has_turn(self._try) and not earlier:
+            window_steps = min(window_steps, _TRY_STEPS)
         wanted = min(front + window_steps, self.precedent.usable_step if earlier else UNLIMITED)
         self._starved |= wanted > supply
         # A block of inputs takes about as many rounds as a trickle does.
@@ -287,7 +302,9 @@ class Scouting:
             awaited = [member for member in self._all if member.awaited] or self._all
             since = front - self._round_front, now_s - self._round_s, scout_steps - self._round_scout_steps
             cut_to = self._window_steps() if self._starved or self.precedent.is_in_use else None
-            self.window.note_round(Round(*since, slowest_timing(awaited), slowest_timing(self._all), cut_to))
+            last = Round(*since, slowest_timing(awaited), slowest_timing(self._all), cut_to)
+            self.window.note_round(last)
+            self._judge_try(last)
             self._progress.rounds += 1
             self._progress.scouted_steps += front - self._round_front
         self._round_scout_steps = scout_steps
@@ -334,7 +351,7 @@ class Scouting:
         remaining_steps = self._exact.end_step - front
         trip_s = sum(copy.host.round_trip_s for copy in copies) / len(copies)
         step_cost_s = max(member.step_cost_s for member in self._all)
-        self.window.tick(steps, remaining_steps, trip_s, step_cost_s)
+        self.window.tick(steps, remaining_steps, trip_s, step_cost_s, self._may_try)
         urgency = progress.urgency(remaining_steps, self.window.at_own_pace and not self._starved)
         is_crowded = self._is_crowded(copies)
         if not self._job.is_one_of_many:
@@ -348,6 +365,31 @@ class Scouting:
             self._exact.kept_steps = _KEPT_STEPS
             self._rounds, self._end_step, self._news = 0, front, True
         self._stop()
+
+    def _may_try(self, is_resumed: bool) -> bool:
+        if self._job.batch_runs > 1:
+            self._try = Try() if is_resumed else self._tries.begin(self._clock.now_s)
+            self._waits_to_try = not self._try
+        return not self._waits_to_try
+
+    def _plain_round_cpu_s(self) -> float:
+        """With both copies' steps."""
+        return sum([PLAIN_EXCHANGE_S + 2 * self._plain_steps * member.step_cost_s for member in self._all])
+
+    def _judge_try(self, last: Round) -> None:
+        cpu_s = sum([member.cpu_s + GUESS_S * member.number for member in self._all])
+        spent_s, self._round_cpu_s = cpu_s - self._round_cpu_s, cpu_s
+        if not (one := self._try):
+            return
+        had_paid, passes = one.has_paid, min(last.seconds / last.slowest.seconds, 1.0)
+        if last.cut_to is not None:  # then it could not have proven more than that
+            passes *= min(last.cut_to / self.window.steps, 1.0) if self.window.steps else 0.0
+        one.note_round(last.steps / self._plain_steps, passes, spent_s, self._plain_round_cpu_s())
+        self._tries.note_round(one, self._clock.now_s)
+        if one.has_paid and not had_paid:
+            self._tries.note_success()
+        if one.is_spent:
+            self.window.back_off(UNPAID)
 
     def _window_steps(self) -> int:
         return max(self._end_step - self._round_front, 1) if self._solver else 0
@@ -376,7 +418,7 @@ class Scouting:
             round(sum(member.steps for member in members) / len(members) / steps, 2),
             round(sum(member.cpu_s for member in members), 3),
             sum(member.size_bytes for member in members),
-            self.window.off,
+            self.window.off or (WAITS if self._waits_to_try else None),
             round(self.held_share, 2),
             round(progress.mean_window_steps),
             self._failed_windows,

@@ -1,4 +1,4 @@
-"""Which of a broker's runs will finish their batch last, and which have time to spare.
+"""Which of a broker's runs will finish their batch last, which have time to spare, and which may try scouts.
 
 Masters are spread evenly, so the runs of a batch that one broker leads are a fair sample of it, and
 brokers need not tell each other anything.
@@ -7,9 +7,11 @@ brokers need not tell each other anything.
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from convoy.master.scouts.tries import Tries
 from convoy.wire.formats.records import Job
 
 _PERIOD_S = 1.0
+_KEPT_BATCHES = 1024
 _LAST_SHARE = 0.25  # at most these of a batch's runs count as its last...
 _LAST_MARGIN = 1.05  # ...and only if they need so much longer than all the rest
 
@@ -27,6 +29,15 @@ class Standings:
     def __init__(self) -> None:
         self._last, self._this, self._began_s = _Period(), _Period(), 0.0
         self._last_runs: set[str] = set()
+        self._tries: dict[tuple[str, bool], Tries] = {}  # the last used come last
+
+    def tries(self, job: Job, is_doubted: bool) -> Tries:
+        """Of the loops of this run's batch that are doubted alike."""
+        key = job.batch, is_doubted
+        self._tries[key] = tries = self._tries.pop(key, None) or Tries(is_doubted)
+        if len(self._tries) > _KEPT_BATCHES:
+            del self._tries[next(iter(self._tries))]
+        return tries
 
     def report(self, job: Job, remaining_s: float, scouting: bool, now_s: float) -> None:
         """Others give way only to a loop that is `scouting`, as that helps no other kind."""

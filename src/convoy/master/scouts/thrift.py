@@ -9,12 +9,11 @@ from collections.abc import Callable
 
 from convoy.master.placement.host import SHORT_LAG_S
 from convoy.master.scouts.member import Member
+from convoy.master.scouts.tries import GUESS_S, LONE_EXCHANGE_S
 
 TOO_DEAR = "they took more CPU than they saved, in a large batch on busy machines"
 
-_EXCHANGE_S = 0.0003  # of CPU for one group's plain step, on its host and again on the broker
-_PLAIN_EXCHANGES = 3.0  # what that step counts as, since its run also holds its places ten times as long
-_GUESS_EXCHANGES = 2.0  # what a guess costs apart from its scout's steps
+_PLAIN_EXCHANGES = 3.0  # what a plain step counts as, since its run also holds its places ten times as long
 _MOST_CREDIT_S = 0.5  # a first window proves little until it has been through a few times
 _IDLE_PRICE = 0.1  # of CPU that nobody waits for, against that which is short
 _COSTLY_STEP_S = 2e-5
@@ -48,9 +47,8 @@ class Thrift:
         """True if scouts are too dear. Those since the last call have spared `plain_rounds`."""
         broker_price = 1.0 if broker_lag_s >= SHORT_LAG_S else _IDLE_PRICE
         for member, (number, cpu_s) in self._before.items():
-            spared_s = (
-                _PLAIN_EXCHANGES * plain_rounds - _GUESS_EXCHANGES * (member.number - number)
-            ) * _EXCHANGE_S
+            plain_s = _PLAIN_EXCHANGES * LONE_EXCHANGE_S * plain_rounds
+            spared_s = (plain_s - GUESS_S * (member.number - number)) / 2  # for the host, and for the broker
             price = 1.0 if _is_short(member) else _IDLE_PRICE
             self._credit_s += price * (spared_s - (member.cpu_s - cpu_s)) + broker_price * spared_s
             self._before[member] = member.number, member.cpu_s

@@ -1,5 +1,6 @@
 """How many steps ahead a loop's scouts run, and how often."""
 
+from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
@@ -129,8 +130,11 @@ class Window:
         self.steps, self.off = 0, reason
         self._account.close()
 
-    def tick(self, steps: int, remaining_steps: int, round_trip_s: float, step_cost_s: float) -> None:
-        """`step_cost_s` is that of the costliest group."""
+    def tick(
+        self, steps: int, remaining_steps: int, round_trip_s: float, step_cost_s: float,
+        may_try: Callable[[bool], bool] = lambda is_resumed: True,
+    ) -> None:  # fmt: skip
+        """`step_cost_s` is that of the costliest group. `may_try` has the last word on sending scouts out."""
         self._plain_round_s = max(round_trip_s + self._plain_steps * step_cost_s, 1e-6)
         self._remaining_steps = remaining_steps
         self._costly_steps = _COSTLY_TRIPS * round_trip_s / max(step_cost_s, 1e-9)
@@ -138,7 +142,8 @@ class Window:
             return
         account, remaining_rounds = self._account, remaining_steps / self._plain_steps
         account.rest -= steps / self._plain_steps
-        if account.rest <= 0 and (self.off is None or account.is_worth_a_retry(remaining_rounds)):
+        is_due = account.rest <= 0 and (self.off is None or account.is_worth_a_retry(remaining_rounds))
+        if is_due and may_try(bool(self._resumed_steps)):
             account.open(remaining_rounds, self._depth)
             self._begin(self._resumed_steps or min(_FIRST_STEPS, self._costly_steps / 6))
 

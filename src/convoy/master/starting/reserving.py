@@ -20,7 +20,6 @@ from convoy.wire.messages.hosting import Offer
 from convoy.wire.messages.stepping import Declined, FromCopy, Lost, Reserved
 
 _REPLACE_S = 5.0  # a place that is not granted within this time is sought afresh
-_DEALT_S = 60.0  # after its submission, the hosts that a run was dealt are no better than any others
 _RETRY_S = 0.5
 _HELD_BACK_S = 5.0  # after so long in line on a supplier's hosts, a run holds up only that supplier's runs
 _DECLINED_WITHIN_S = 1.0  # a host declines at once, but says nothing of a place that waits its turn
@@ -41,8 +40,7 @@ class Reserving:
         self._roster = roster
         self._slots = roster.slots
         self._around = around
-        self._dealt = {} if under_way else dict(zip(roster.slots, job.first_hosts, strict=False))
-        self._dealt_until = job.submitted_at + _DEALT_S
+        self._untried = set() if under_way else set(roster.slots)  # these may go where they were dealt
         self.phase: Literal["waiting", "reserving", "placed"] = "waiting"
         self.wants_admission = False  # only its broker's room holds it back
         self.pending = set(roster.slots)
@@ -57,12 +55,17 @@ class Reserving:
         self._declined: dict[Slot, dict[Host, tuple[Offer, Declined]]] = {slot: {} for slot in roster.slots}
 
     def homeless(self) -> list[Slot]:
-        hosts = self._around.hosts
-        return [slot for slot in self._slots if not hosts.would_take(slot.marks.group, self._refusals(slot))]
+        return list(filter(self.is_homeless, self._slots))
+
+    def is_homeless(self, slot: Slot) -> bool:
+        return not self._around.hosts.would_take(slot.marks.group, self._avoided(slot))
 
     def _refusals(self, slot: Slot) -> dict[str, Declined]:
         """Each host's answer. It lapses with the offer under which it was given."""
         return {host.name: why for host, (offer, why) in self._declined[slot].items() if offer is host.offer}
+
+    def _avoided(self, slot: Slot) -> set[str]:
+        return slot.marks.votes.barred.union(self._refusals(slot))
 
     def awaited(self) -> needs.Wait:
         seats = self._around.seats.asked(self._job.id)
@@ -168,10 +171,10 @@ class Reserving:
             self._place(slot)
 
     def _place(self, slot: Slot) -> None:
-        hosts, refusals = self._around.hosts, self._refusals(slot)
+        hosts, avoided = self._around.hosts, self._avoided(slot)
         if self.phase != "reserving":
             return
-        if candidates := self._draw(slot) or hosts.candidates(slot.marks.group, refusals):
+        if candidates := self._draw(slot) or hosts.candidates(slot.marks.group, avoided):
             host = self._choose(slot, candidates)
             if host is None:
                 self._cramped = True
@@ -217,10 +220,10 @@ class Reserving:
         if (
             slot.working
             or slot.history.lost_on
-            or slot.outvoted_hosts
+            or slot.marks.votes.barred
             or self._declined[slot]
             or self._cramped
-            or self._dealt.get(slot)
+            or self._wished_host(slot)
         ):
             return []
         drawn = draw(self._around.hosts, slot.marks.group, self._around.clock.now_s)
@@ -238,9 +241,12 @@ class Reserving:
             return None
         if self._cramped:
             return hosts.random.choice(roomy)
-        clock = self._around.clock
-        dealt = self._dealt.pop(slot, "") if clock.unix_s < self._dealt_until else ""
-        return hosts.choose(slot.marks.group, roomy, slot.shunned(roomy), clock.now_s, dealt=dealt)
+        wished, now_s = self._wished_host(slot), self._around.clock.now_s
+        self._untried.discard(slot)
+        return hosts.choose(slot.marks.group, roomy, slot.history.lost_on, now_s, dealt=wished)
+
+    def _wished_host(self, slot: Slot) -> str:
+        return self._roster.wished_host(slot, Role.WORKING, slot in self._untried)
 
     def start_over(self) -> None:
         self._roster.release_all()

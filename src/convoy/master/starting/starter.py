@@ -16,6 +16,7 @@ from convoy.master.runlog import ExchangeRecord
 from convoy.master.starting.attempt import Attempt, Dialogue
 from convoy.master.starting.control import Control, as_probed
 from convoy.master.surroundings import Surroundings
+from convoy.scenario.model import own_models
 from convoy.scenario.semantics.init_search import Search, Verdict
 from convoy.scenario.semantics.initialisation import Care
 from convoy.wire.formats.records import Job
@@ -121,7 +122,7 @@ class Starter:
             host = self._suspects.get(slot)
             if host is None or host not in candidates:
                 host = self._hosts.choose(
-                    slot.marks.group, candidates, slot.shunned(candidates), now_s, orphan=True
+                    slot.marks.group, candidates, slot.history.lost_on, now_s, orphan=True
                 )
             self._start(self._roster.reserve(slot, host, Role.WORKING, urgent=True, spec=dialogue.spec))
 
@@ -272,6 +273,8 @@ class Starter:
 
     def _deserves_patience(self, slot: Slot, host: Host, mishap: Mishap) -> bool:
         """For a model that has no control, and could ask for a licence. Only time can tell its troubles."""
+        if own_models.is_own(host.name):  # it can call no licence server, and its owner is watching
+            return False
         offered = host.offered(slot.marks.group.spec.units[failure.culprit(slot.marks, mishap)])
         if mishap.kind in _SCENARIOS_FAULT or (
             offered and (offered.start or not offered.interface.own_process)
@@ -348,7 +351,7 @@ class Starter:
         for slot in self._slots:
             copy, slot.history = slot.working, History()
             assert copy
-            copy.restored_step = 0
+            copy.restored_step, copy.trail = 0, ((copy.host.name, 0),)
             if not copy.stream.resumed and (outputs := self._dialogues[slot.marks.index].first_step):
                 copy.stream.attached, copy.stream.sent = True, 1
                 self.first_steps.append((copy, outputs))

@@ -1,7 +1,7 @@
 """A scenario as the engineer stated it, with every file read. It travels to the broker unresolved."""
 
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Literal
 
@@ -9,10 +9,11 @@ from msgspec import UNSET, Struct, UnsetType, field
 
 from convoy.errors import Refused
 from convoy.scenario.model.interface import Value
-from convoy.scenario.model.plan import ConnectorUnit, Stated
+from convoy.scenario.model.plan import ConnectorUnit, Stated, connection_key
 from convoy.scenario.model.plan import Event as Event
 from convoy.scenario.model.rules import Check, Rules
 from convoy.scenario.model.solvers import Solver
+from convoy.scenario.model.within import Within
 from convoy.text import printable
 
 CONSTANTS = "constants"
@@ -55,10 +56,11 @@ class Unit(Struct, frozen=True, omit_defaults=True):
     written: dict[str, dict[str, Value]] = {}  # of a repeated plan: see `plan.Stated.parameters`
     solver: Solver | None = None  # None: the scenario's
     solver_version: int | None = None  # a repeated plan's `UnitSpec.solver`, which stands in for that
+    locals: tuple[str, ...] = ()  # of those that its model publishes. They follow its outputs
 
 
 class Wire(Struct, frozen=True, omit_defaults=True):
-    """One `[[connections]]` entry."""
+    """One `[[connections]]` entry, or one term of an entry that sums several outputs."""
 
     source: str = field(name="from")
     target: str = field(name="to")
@@ -69,7 +71,7 @@ class Wire(Struct, frozen=True, omit_defaults=True):
     offset: float | None = None
     # Speeds up scouts: at 32 bits, from 49 to 87 steps a round for hard vehicles, and from 4.4 to 13 with
     # CVODE, in a simulator. Off, as it changes results, by up to 2e-3 of their size with CVODE. Set it where
-    # a real bus rounds the signal, or `convoy tune` finds it. See journal/resolutions.md.
+    # a real bus rounds the signal. See journal/resolutions.md.
     resolution: float | None = None
     map: tuple[tuple[Value, Value], ...] = ()  # an output's value, and what the input gets for it
     from_unit: ConnectorUnit | None = None  # what an import had to assume, without the models
@@ -78,6 +80,11 @@ class Wire(Struct, frozen=True, omit_defaults=True):
     period_s: float | None = field(default=None, name="period")  # in place of `sample_steps`
     average: bool = False
     spare_map: tuple[tuple[Value, Value], ...] = ()  # an import's further pairs, for items that may not exist
+    term: int = 0  # its place in a sum, from 1. The terms follow each other
+
+    @property
+    def key(self) -> str:
+        return connection_key(self.target, self.term)
 
     @property
     def connectors(self) -> tuple[ConnectorUnit | None, ConnectorUnit | None]:
@@ -87,6 +94,14 @@ class Wire(Struct, frozen=True, omit_defaults=True):
     def has_factor(self) -> bool:
         """Then the engineer vouches for what its numbers mean."""
         return self.factor is not None or self.offset is not None
+
+
+def numbered(wires: Iterable[Wire]) -> Iterator[tuple[int, Wire]]:
+    """Each after the number of its `[[connections]]` entry."""
+    number = 0
+    for wire in wires:
+        number += wire.term <= 1
+        yield number, wire
 
 
 class Doubt(Struct, frozen=True):
@@ -131,13 +146,20 @@ class Original(Struct, frozen=True):
     last_step: int  # of its rows
 
 
+class StartFrom(Struct, frozen=True):
+    """An earlier run whose rows up to a time are this one's too. It changes no bit, and only saves work."""
+
+    run: str  # its id or its name
+    at: float  # seconds
+
+
 class Stored(Struct, frozen=True):
     """What a rerun takes from its original's plan as it is, since today's rules might work it out otherwise.
 
     Its units' parameters are the plan's numbers too, and its tables the plan's.
     """
 
-    conversions: dict[str, tuple[float, float]] = {}  # factor and offset, by UNIT.INPUT
+    conversions: dict[str, tuple[float, float]] = {}  # factor and offset, by a connection's key
     stop_limits: dict[
         str, tuple[int | float | None, int | float | None]
     ] = {}  # by stop, in its signal's unit
@@ -171,6 +193,9 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     vehicle_units: dict[str, str] = {}  # of columns and constants that a sweep gives another; "" for none
     date: int | None = None  # a repeated plan's, which a broker keeps unless it is too old for a model
     solver: Solver = "own"  # for each unit that can have it, and names none
+    within: Within | None = None
+    start_from: StartFrom | None = None
+    save_at: tuple[float, ...] = ()  # seconds at which suppliers keep its state, for runs that start from it
 
     @property
     def earlier(self) -> Stated | None:

@@ -25,6 +25,9 @@ SCOUT_DIFFERS = "a copy of the model gives other outputs than the model"  # a `s
 SCOUTS_LOST = "in a run, it used files, threads, shared memory or other processes while it stepped"
 USES_THE_SYSTEM = "a model uses "  # how a worker's reason for that begins
 
+LARGE_STATES = 200
+"""A model with so many continuous states is large. Unlike a measured cost, that may decide results."""
+
 PROBED_STEPS = 100
 ProbedStart = Literal["", "plain", "told_stop"]
 """How a host's probe has started a model with its default values. Empty if it could not."""
@@ -50,7 +53,7 @@ class DisplayUnit(Struct, frozen=True, array_like=True):
     inverse: bool
 
 
-class Variable(Struct, frozen=True, omit_defaults=True):
+class Variable(Struct, frozen=True, omit_defaults=True, gc=False):
     """An input, output or parameter. FMI 2.0's Real is Float64, and its Integer is Int32.
 
     An output whose start value can be set is also a parameter, of the same name.
@@ -75,6 +78,7 @@ class Variable(Struct, frozen=True, omit_defaults=True):
     guarded: bool = False  # its owner allows this String no value that could name a file, or this Binary none
     alias_group: int = 0  # shared by the names of one input or parameter. A name would show a hidden one.
     private: bool = False  # it has a start value, for each element, which its owner does not publish
+    nominal: float | None = None  # of a Float64 output: the size of its usual values
 
     @property
     def identity(self) -> str | int:
@@ -128,8 +132,10 @@ class Interface(Struct, frozen=True, omit_defaults=True):
     fails_at_once: bool = False  # in its host's probe, with its default parameters, it completed no step
     own_solver: bool = True  # it is exported for co-simulation
     model_exchange: bool = False  # Convoy's solver can integrate it, and may
+    is_large: bool = False  # see LARGE_STATES
     needs: Needs = ()  # to read this rightly. An older broker drops the fields that it does not know
     date_days: int = DATE_DAYS  # how old a date its owner lets a new run have
+    locals: tuple[Variable, ...] = ()  # inner variables, which become outputs of a unit that names them
 
     @property
     def model(self) -> str:

@@ -15,6 +15,7 @@ VARIABLES = 1_000_000  # inputs and outputs of all units, used or not
 CONNECTIONS = 50_000
 EVENTS = 10_000
 STEPS = 1_000_000_000
+SAVES = 100  # moments at which a run's state is kept
 ROW_CELLS = 65_536  # of the saved row, and of all the groups' input rows together
 HISTORY_CELLS = 32 << 20  # the most rows that a connection reaches back, times the width of a row
 TABLES = 100

@@ -126,17 +126,24 @@ def _binary(value: Value) -> bytes:
 
 def _real(value: Value, variable: Variable) -> float:
     quantity = SPACED_QUANTITY.fullmatch(value) if isinstance(value, str) else None
-    if quantity and (
-        QUANTITY.fullmatch(value) or quantity[2] in (variable.unit, *(u.name for u in variable.display_units))
-    ):
+    unit = quantity and unit_meant(quantity[2], variable)
+    if quantity and (unit or QUANTITY.fullmatch(value)):
         if not variable.unit:
             raise Refused(f"the model declares no unit for it, so give a plain number, not {quoted(value)}")
-        value = _converted(float(quantity[1]), quantity[2], variable)
+        value = _converted(float(quantity[1]), unit or quantity[2], variable)
     if isinstance(value, bool) or not isinstance(value, int | float):
         raise Refused(f"must be a number, not {quoted(value)}")
     if not abs(value) <= _FLOAT_LIMITS[variable.type]:
         raise Refused(f"must be a finite {variable.type} number, not {quoted(value)}")
     return float(value)
+
+
+def unit_meant(spelling: str, variable: Variable) -> str | None:
+    """A unit is read as in a table's heading: for a mass, `t` is tonnes. None if it is no known one."""
+    own = variable.unit, *(each.name for each in variable.display_units)
+    return (
+        spelling if spelling in own or measures.usual(spelling) else measures.spelled_as(spelling, variable)
+    )
 
 
 def _converted(number: float, unit: str, variable: Variable) -> float:
@@ -145,6 +152,11 @@ def _converted(number: float, unit: str, variable: Variable) -> float:
         return shown.factor / number if number else math.inf
     change = measures.conversion(Variable("", unit=unit), variable)
     return change[0] * number + change[1] if change else number
+
+
+def fits_type(number: int, variable: Variable) -> bool:
+    lowest, highest = _INTEGER_RANGES.get(variable.type, (number, number))
+    return lowest <= number <= highest
 
 
 def _integer(value: Value, variable: Variable) -> int:

@@ -4,14 +4,18 @@ Plans are stored in run logs, so a field may be added, with a default, but never
 A GroupSpec must also keep its encoding, by which a snapshot names its group: see `fmi.run.state`.
 """
 
+from itertools import pairwise
 from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType, field
+from msgspec.structs import replace
 
 from convoy.capabilities import Needs
 from convoy.scenario.model.interface import Value, Variable, VariableType
 from convoy.scenario.model.rules import Check, Rules
 from convoy.scenario.model.schedule import Schedule
+from convoy.scenario.model.widening import form_of
+from convoy.scenario.model.within import Coupled
 
 STEP_TOLERANCE = 1e-6  # of a step: a time typed as 0.3 means the row at 3 * 0.1
 
@@ -33,6 +37,13 @@ class Override(Struct, frozen=True, array_like=True):
     adds: bool  # or else it replaces
 
 
+def up_to(step: int, overrides: tuple[Override, ...]) -> tuple[Override, ...]:
+    """As far as they act in the steps up to this one."""
+    return tuple(
+        replace(each, end_row=min(each.end_row, step)) for each in overrides if each.first_row < step
+    )
+
+
 class Feed(Struct, frozen=True, omit_defaults=True):
     """Where a connected input finds its value.
 
@@ -40,6 +51,8 @@ class Feed(Struct, frozen=True, omit_defaults=True):
     delayed, sampled and averaged. From inside, `cell` is its place in the group's own output row, and the
     group does all that. Either way the group converts (`factor * x + offset`), rounds to `resolution`, and
     applies the overrides. But a value from outside that has a resolution arrives rounded: see `Source`.
+
+    A sum has a feed for each term, one after another. The last has the sum's resolution and overrides.
     """
 
     variable: str
@@ -48,12 +61,13 @@ class Feed(Struct, frozen=True, omit_defaults=True):
     delay_steps: int = 1
     sample_steps: int = 1
     conversion: tuple[float, float] | None = None  # factor, offset
-    resolution: float | None = None  # only inside
+    resolution: float | None = None  # only inside, or of a sum
     map: tuple[tuple[int, int], ...] = ()  # whole numbers to replace, and by what
     index: tuple[int, ...] = ()  # if it feeds only that part of an array; see `elements`
     average: bool = False  # only inside
     cell_type: VariableType | None = None  # if a floating-point input finds another type than its own there
     overrides: tuple[Override, ...] = ()
+    term: int = 0  # its place in a sum, from 1
 
     def schedule(self, stride: int) -> Schedule:
         """For a feed from inside, of a unit with this stride."""
@@ -79,6 +93,12 @@ class UnitSpec(Struct, frozen=True, omit_defaults=True):
     needs_stop: bool = False  # it is told the stop time from the first attempt
     needs: Needs = ()  # the capabilities that its host must have
     solver: int = 0  # the version of Convoy's solver that integrates it, or 0 for its own: see `solvers`
+    locals: tuple[str, ...] = ()  # its model's inner variables that are read as outputs too
+
+    def inputs(self) -> list[tuple[Feed, ...]]:
+        """The feeds of each input: one, or the terms of a sum."""
+        starts = [at for at, feed in enumerate(self.feeds) if feed.term <= 1 or not at]
+        return [self.feeds[first:end] for first, end in pairwise([*starts, len(self.feeds)])]
 
     @property
     def instance_name(self) -> str:
@@ -101,6 +121,14 @@ class GroupSpec(Struct, frozen=True):
     units: tuple[UnitSpec, ...]
     input_cells: int
     output_cells: int
+
+    def up_to(self, step: int) -> "GroupSpec":
+        """Without its later events, which cannot affect its state at that step."""
+
+        def feeds(unit: UnitSpec) -> tuple[Feed, ...]:
+            return tuple(replace(feed, overrides=up_to(step, feed.overrides)) for feed in unit.feeds)
+
+        return replace(self, units=tuple(replace(unit, feeds=feeds(unit)) for unit in self.units))
 
 
 class Source(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -126,6 +154,12 @@ class Source(Struct, frozen=True, array_like=True, omit_defaults=True):
     def schedule(self) -> Schedule:
         return Schedule(self.delay_steps, self.sample_steps, self.stride, self.producer_stride, self.average)
 
+    @property
+    def reading(self) -> tuple[Schedule, int, float, float, float, bool]:
+        """How a tap reads the producer's cell: see `Wiring` in wire/_native.pyi."""
+        form = form_of("Float32" if self.narrow else self.widened or "Float64")
+        return self.schedule, form, self.resolution, self.factor, self.offset, self.narrow
+
 
 class Group(Struct, frozen=True):
     """Units of one supplier that lie in the same feedback loop, or a unit that lies in none."""
@@ -139,6 +173,7 @@ class Group(Struct, frozen=True):
     without_scouts: tuple[str, ...] = ()  # the units that make `scouts` false
     scouts_problems: tuple[tuple[str, str], ...] = ()  # units whose probe could have none, and why
     loners: tuple[str, ...] = ()  # the units that need a process each
+    rounded_cells: tuple[tuple[int, int], ...] = ()  # ranges of its output row that Convoy's solver rounds
 
 
 class Table(Struct, frozen=True):
@@ -168,6 +203,11 @@ class Column(Struct, frozen=True):
         return f"{self.unit}.{self.variable.name}"
 
 
+def connection_key(target: str, term: int) -> str:
+    """A name that no other connection of its scenario has. A sum's terms all have the same target."""
+    return f"{target} (term {term})" if term > 1 else target
+
+
 class Connection(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A connection by name, for people. Stepping uses feeds and sources."""
 
@@ -179,6 +219,11 @@ class Connection(Struct, frozen=True, array_like=True, omit_defaults=True):
     resolution: float | None = None
     map: tuple[tuple[int, int], ...] = ()
     average: bool = False
+    term: int = 0  # its place in a sum, from 1
+
+    @property
+    def key(self) -> str:
+        return connection_key(self.target, self.term)
 
     @property
     def units(self) -> tuple[str, str]:
@@ -242,10 +287,20 @@ class DefinedUnit(Struct, frozen=True, omit_defaults=True):
 ConnectorUnit = str | DefinedUnit
 
 
+class Inlet(Struct, frozen=True, array_like=True, omit_defaults=True):
+    """What a connection feeds, so that inputs can be worked out once its model is no longer on offer."""
+
+    unit: str | None = None
+    type: VariableType = "Float64"
+    cells: int = 1
+    shape: tuple[int, ...] = ()
+    items: tuple[tuple[str, int], ...] = ()
+
+
 class Stated(Struct, frozen=True, omit_defaults=True):
     """What people wrote, and no host needs. A rerun resolves it afresh."""
 
-    converted: tuple[str, ...] = ()  # each UNIT.INPUT whose connection says `convert = true`
+    converted: tuple[str, ...] = ()  # the key of each connection that says `convert = true`
     column_units: dict[str, str] = {}  # by TABLE.COLUMN: as stated, or as a connection read it
     quantities: dict[str, dict[str, Value]] = {}  # parameters such as "20 degC", by unit; only in edition 0
     versions: dict[str, str] = {}  # what suppliers call their models' builds, by unit
@@ -259,13 +314,14 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     maps: dict[str, tuple[tuple[Value, Value], ...]] = {}  # those that name items, by UNIT.INPUT
     keep: tuple[str, ...] | None = None
     mentions: dict[str, dict[str, tuple[Mention, ...]]] = {}  # by unit and parameter; only in edition 1
-    connectors: dict[str, tuple[ConnectorUnit | None, ConnectorUnit | None]] = {}  # by UNIT.INPUT
+    connectors: dict[str, tuple[ConnectorUnit | None, ConnectorUnit | None]] = {}  # by key
     events: tuple[Event, ...] = ()
     any_step: tuple[str, ...] = ()  # the units that say so
     guesses: tuple[str, ...] = ()  # each UNIT.INPUT that has a value in `parameters`, but is connected
     vehicle_units: dict[str, str] = {}  # as the scenario has them
     builds: tuple[str, ...] = ()  # remarks on those that were not current at its submission
     integrable: tuple[str, ...] = ()  # the units that use their own solvers, and could have Convoy's
+    inlets: tuple[Inlet, ...] = ()  # one for each connection. Plans up to 0.6.0 have none
 
 
 class Plan(Struct, frozen=True):
@@ -289,6 +345,7 @@ class Plan(Struct, frozen=True):
     # What contained models' clocks show at row 0, in seconds since 1970. Plans up to 0.6.0 have none,
     # and a model that reads a clock then runs as an open one, with its host's.
     date: int | None = None
+    coupled: Coupled | None = None
 
     def turns(self) -> dict[str, int]:
         """Each unit's place in the order that decides a difficult start. It owes nothing to the grouping."""
@@ -298,7 +355,16 @@ class Plan(Struct, frozen=True):
     @property
     def row_cells(self) -> int:
         """The width of a saved row."""
-        return sum(group.spec.output_cells for group in self.groups)
+        return sum(group.spec.output_cells for group in self.groups) + self.banded_cells
+
+    @property
+    def banded_cells(self) -> int:
+        """Those at its end: see `Coupled`."""
+        return len(self.coupled.banded) if self.coupled else 0
+
+    def shareable(self, step: int) -> int:
+        """The last step up to this one from which another run can go on. With bands, that ends a span."""
+        return step - step % self.coupled.within.span_steps if self.coupled else step
 
     def unit_specs(self) -> list[tuple[str, UnitSpec]]:
         """Each unit's supplier and spec, in the file's order."""

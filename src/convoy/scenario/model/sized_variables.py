@@ -1,7 +1,7 @@
 """A model's variables as one unit has them: arrays in the sizes that its parameters give."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Protocol, TypeVar
 
 from msgspec import Struct
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.model.interface import Value, Variable
-from convoy.text import quoted
+from convoy.text import quoted, suggestion
 
 MOST_CELLS = 1 << 22  # of one variable
 MOST_TEXT_BYTES = 65_536  # of one String or Binary value of a signal
@@ -21,7 +21,7 @@ _TEXT_CELLS = 33  # of each text, in an array that starts out empty
 
 
 class HasVariables(Protocol):
-    """Anything that lists inputs, outputs and parameters."""
+    """Anything that lists inputs, outputs, parameters and local variables."""
 
     @property
     def inputs(self) -> tuple[Variable, ...]: ...
@@ -29,6 +29,8 @@ class HasVariables(Protocol):
     def outputs(self) -> tuple[Variable, ...]: ...
     @property
     def parameters(self) -> tuple[Variable, ...]: ...
+    @property
+    def locals(self) -> tuple[Variable, ...]: ...
 
 
 M = TypeVar("M", bound=HasVariables)
@@ -57,6 +59,19 @@ def text_cells(model: HasVariables) -> int:
 
 def holds_text(variable: Variable) -> bool:
     return variable.type in ("String", "Binary") and variable.cells > 0
+
+
+def with_locals(model: M, names: Sequence[str]) -> M:
+    """With these of its `locals` after its outputs. Raises Refused for one that it does not have."""
+    if not names:
+        return model
+    known = {each.name: each for each in model.locals}
+    for name in names:
+        if name not in known:
+            hint = suggestion(name, known) or "; its supplier can list it in `locals`"
+            raise Refused(f"locals: its model publishes no local variable {quoted(name)}{hint}")
+    assert isinstance(model, Struct)
+    return replace(model, outputs=(*model.outputs, *(known[name] for name in dict.fromkeys(names))))
 
 
 def fitted(model: M, parameters: Mapping[str, Value], may_end: bool = False, text_cells: int = 0) -> M:

@@ -6,7 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model.definition import Scenario, Unit, Wire, at
+from convoy.scenario.model.definition import Unit, Wire, at
 from convoy.text import quoted, suggestion
 
 
@@ -22,22 +22,20 @@ Tuning = dict[str, Declaration]
 """By UNIT, or by UNIT.INPUT as its connection spells it."""
 
 
-def applied(scenario: Scenario, tuning: Mapping[str, Declaration]) -> Scenario:
-    units, wires = changed(scenario.units, scenario.connections, tuning)
-    return replace(scenario, units=units, connections=wires)
-
-
 def changed(
     own_units: Mapping[str, Unit], own_wires: Sequence[Wire], tuning: Mapping[str, Declaration]
 ) -> tuple[dict[str, Unit], tuple[Wire, ...]]:
     units, wires = dict(own_units), list(own_wires)
-    places = {wire.target: place for place, wire in enumerate(wires)}
+    places: dict[str, list[int]] = {}
+    for place, wire in enumerate(wires):
+        places.setdefault(wire.target, []).append(place)
     for name, declared in tuning.items():
         with at(f"tuning: {quoted(name)}"):
             if name in units:
                 units[name] = _unit(units[name], declared)
             elif name in places:
-                wires[places[name]] = _wire(wires[places[name]], declared)
+                for place in places[name]:
+                    wires[place] = _wire(wires[place], declared)
             else:
                 raise Refused(f"is no unit and no connected input{suggestion(name, [*units, *places])}")
     return units, tuple(wires)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, raw_values
-from convoy.scenario.model.definition import Event, Scenario, Unit, Wire, at, placed
+from convoy.scenario.model.definition import Event, Scenario, Unit, Wire, at, numbered, placed
 from convoy.text import listed, quoted, suggestion
 
 # A dot would end the name in UNIT.VARIABLE. The rest keeps a column's name from being a formula or markup.
@@ -128,9 +128,11 @@ def check(scenario: Scenario) -> int:
                 raise Refused(f"step: {unit.step_s:.12g} s does not divide stop = {scenario.stop_s:.12g}")
         except Refused as error:
             raise placed(f"units.{name}", error) from None
-    same_step = []
-    for number, wire in enumerate(scenario.connections, 1):
+    same_step, before = [], None
+    for number, wire in numbered(scenario.connections):
         try:
+            _check_term(wire, before)
+            before = wire
             _check_wire(wire := in_steps(wire, scenario.step_s), strides)
         except Refused as error:
             raise placed(f"connection {number}", error) from None
@@ -142,7 +144,17 @@ def check(scenario: Scenario) -> int:
     for number, event in enumerate(scenario.events, 1):
         with at(f"event {number}"):
             _check_event(event, scenario.step_s, steps, strides)
+    limits.require(len(scenario.save_at), limits.SAVES, "times in save_at")
+    for seconds in scenario.save_at:
+        _check_moment("save_at", seconds, scenario.step_s, steps)
+    if scenario.start_from:
+        _check_moment("start_from.at", scenario.start_from.at, scenario.step_s, steps)
     return steps
+
+
+def _check_moment(key: str, seconds: float, step_s: float, steps: int) -> None:
+    if whole_steps(key, seconds, step_s) > steps:
+        raise Refused(f"{key}: {seconds:.12g} s is after stop = {steps * step_s:.12g}")
 
 
 def check_resolution(key: str, resolution: object) -> float:
@@ -160,6 +172,15 @@ def check_solver(start_s: float, tolerance: float | None) -> None:
         raise Refused(f"start: must be a finite number of seconds, not {start_s}")
     if tolerance is not None and not 0 < tolerance < 1:
         raise Refused(f"tolerance: must lie between 0 and 1, not {tolerance}")
+
+
+def _check_term(wire: Wire, before: Wire | None) -> None:
+    """Only code can break this, as a file states a sum in one entry."""
+    if wire.term in (0, 1):
+        return
+    own = {key: getattr(wire, key) for key in ("source", "factor", "offset")}
+    if not (before and before.term and wire == replace(before, term=before.term + 1, **own)):
+        raise Refused("a sum's terms must follow each other, and differ only in from, factor and offset")
 
 
 def _check_wire(wire: Wire, strides: Mapping[str, int]) -> None:

@@ -5,13 +5,14 @@ to delete. In a key, a connection goes by its `to` and an event by its `name`, a
 """
 
 import copy
+import re
 import tomllib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario.model import raw_values, toml_file
+from convoy.scenario.model import own_models, raw_values, toml_file
 from convoy.scenario.model.definition import CONSTANTS, at
 from convoy.text import quoted, suggestion
 
@@ -23,7 +24,7 @@ _SOURCES = {"connections": "from", "events": "input"} | dict.fromkeys(
     ("checks", "figures", "stops"), "signal"
 )
 _NEEDED = _SOURCES | {"units": "model", "tables": "file"}
-_RIVALS = [{"delay", "delay_steps"}, {"period", "sample_steps"}, {"set", "add"}]
+_RIVALS = [{"delay", "delay_steps"}, {"period", "sample_steps"}, {"set", "add"}, {"signal", "expression"}]
 _DEEPEST = 32
 
 
@@ -60,7 +61,7 @@ def from_file(document: Document) -> list[Change]:
             value = _by_name(section, value, "variant")
         if section in _SOURCES and isinstance(value, dict):
             for name, entry in value.items():
-                is_whole = isinstance(entry, dict) and _SOURCES[section] in entry
+                is_whole = isinstance(entry, dict) and _has(entry, _SOURCES[section])
                 changes += [Change((section, name), entry)] if is_whole else _leaves((section, name), entry)
         elif section in ("resolutions", "tuning", "sweep"):
             changes.append(Change((section,), value))
@@ -76,6 +77,9 @@ def anchored(document: Document, path: Path) -> Document:
     for holder, key in (*holders, (document.get("sweep"), "cases")):
         if isinstance(holder, dict) and isinstance(holder.get(key), str):
             holder[key] = toml_file.beside(path, holder[key])
+    for unit in units.values() if isinstance(units := document.get("units"), dict) else ():
+        if isinstance(unit, dict) and isinstance(unit.get("model"), str):
+            unit["model"] = own_models.anchored(unit["model"], path)
     return document
 
 
@@ -162,7 +166,7 @@ def _assign(document: Document, key: Key, value: object, given: set[Key]) -> Non
     outdated: set[str] = set()
     if len(key) == 1 and name in _NAMED_BY and isinstance(value, list):
         value = _by_name(name, value, "new")
-    elif len(key) == 3 and key[0] in _NAMED_BY:
+    elif len(key) == 3 and key[0] in _SOURCES:
         outdated = next((pair - {name} for pair in _RIVALS if name in pair), set())
     elif key[0] == "units" and key[2:] == ("model",) and holder.get(name) != value:
         outdated = {"version"}
@@ -180,12 +184,16 @@ def _require_whole_entries(document: Document, before: dict[str, list[str]]) -> 
         for name, entry in entries.items():
             if not isinstance(entry, dict):
                 raise Refused(f'{section}.{name}: must be a table; to drop it, use remove = "{section}.NAME"')
-            if name not in before[section] and needed not in entry:
+            if name not in before[section] and not _has(entry, needed):
                 known = (each for each in before[section] if not each.startswith("\0"))
                 raise Refused(
                     f"{section}: {quoted(name)} is unknown, and a new one needs {needed}"
                     + suggestion(name, known)
                 )
+
+
+def _has(entry: Document, key: str) -> bool:
+    return key in entry or (key == "signal" and "expression" in entry)
 
 
 def _touches(entry: Document, owners: set[str]) -> bool:
@@ -197,5 +205,5 @@ def _require_used_constants(document: Document, before: list[str]) -> None:
     if isinstance(constants := document.get(CONSTANTS), dict):
         text = repr(document)
         for name in raw_values.flattened(constants):
-            if name not in before and repr(f"{CONSTANTS}.{name}") not in text:
+            if name not in before and not re.search(rf"\b{CONSTANTS}\.{re.escape(name)}(?![\w.])", text):
                 raise Refused(f"{CONSTANTS}: nothing uses {quoted(name)}{suggestion(name, before)}")

@@ -12,7 +12,7 @@ from typing import Any, Literal, NamedTuple
 from msgspec import Struct
 
 from convoy.errors import Refused
-from convoy.scenario.model import limits, measures, raw_values, toml_file
+from convoy.scenario.model import limits, measures, own_models, raw_values, toml_file
 from convoy.scenario.model.definition import CONSTANTS, at
 from convoy.scenario.model.interface import Value, Variable
 from convoy.scenario.model.parameters import require_all_or_no_units, scalar
@@ -29,11 +29,13 @@ from convoy.text import quoted, suggestion
 _TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
 _RESOLUTIONS = "resolutions"
 EVENT_KEYS = ("at", "until", "set", "add")
-_TEXT_KINDS = ("model", "version", "file")
+_TEXT_KINDS = ("model", "version", "file", "unit")
 _FORMULAS_ERROR = re.compile(r"#N/[ABD]|#NV|#[¡¿]?[A-ZÄÖÜ/0]{3,12}[!?]|Err:\d{3}")  # in several languages
 _TABLE_SUFFIXES = (".csv", ".tsv", ".txt", ".xlsx", ".xlsm", ".mf4", ".mdf", ".dat", ".mat")
 
-Kind = Literal["step", "stop", "model", "version", "file", "constant", "parameter", "resolution", "event"]
+Kind = Literal[
+    "step", "stop", "model", "version", "file", "unit", "constant", "parameter", "resolution", "event"
+]
 
 
 class SweepEntry(Struct, frozen=True):
@@ -127,6 +129,8 @@ class Keys:
             return Key("resolution", _RESOLUTIONS, rest)
         if owner not in self._units and owner not in self._tables:
             owner = self._folded.get(owner.casefold(), "")
+        if owner in self._tables and rest.startswith("units."):
+            return Key("unit", owner, rest)
         if owner in self._tables:
             return Key("file", owner) if rest.lower() == "file" else None
         if not owner or not rest:
@@ -235,6 +239,8 @@ def _setting(
             value = scalar(value, Variable(key.kind, "String"))
     if key.kind == "file":
         value = _file(value, written_in)
+    elif key.kind == "model":
+        value = own_models.anchored(value, written_in)
     return Setting(key, value, spelled, unstated)
 
 
@@ -277,12 +283,6 @@ def _axes(entry: SweepEntry, keys: Keys, path: Path) -> dict[Key, dict[str, Sett
     return axes
 
 
-def named_by_path(files: list[str]) -> bool:
-    """Whether the names of a grid's runs may depend on the folders of these files."""
-    words = {_word(Key("file"), each).casefold() for each in files}
-    return len(words) < len(files) or any("\\" in each for each in files)
-
-
 def _word(key: Key, value: Value) -> str:
     """A value in a run's name. It depends on the value alone, so names outlive changes to the grid."""
     if isinstance(value, list):
@@ -291,7 +291,7 @@ def _word(key: Key, value: Value) -> str:
         return quoted(value)
     if key.kind in ("file", "model"):
         value = PurePosixPath(value).name
-        value = re.sub(r"\.(csv|xlsx|mf4)$", "", value)
+        value = re.sub(r"\.(csv|xlsx|mf4|fmu)$", "", value)
     return case_names.harmless(value)
 
 

@@ -6,6 +6,7 @@ import re
 from array import array
 from collections.abc import Collection
 from contextlib import suppress
+from decimal import Decimal
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -25,6 +26,27 @@ _MDF_SUFFIXES = (".mf4", ".mdf")
 
 def read(entry: TableEntry, columns: tuple[str, ...], step_s: float | None = None) -> Series:
     """The named columns over time. The run's step only lets a refusal of its times name their line."""
+    series = _read(entry, columns, step_s)
+    return _shifted(series, Decimal(repr(entry.start))) if entry.start else series
+
+
+def _shifted(series: Series, start_s: Decimal) -> Series:
+    """In decimals, as the times were written: in doubles, 1700000000.01 less 1700000000 misses its step."""
+
+    def since(time_s: float) -> float:
+        return float(Decimal(repr(time_s)) - start_s)
+
+    doubt, written = series.doubt, series.written
+    return replace(
+        series,
+        times_s=array("d", map(since, array("d", series.times_s))).tobytes(),
+        empty_from_s={name: since(time_s) for name, time_s in series.empty_from_s.items()},
+        doubt=doubt and replace(doubt, before_s=since(doubt.before_s), own_s=since(doubt.own_s)),
+        written=written and replace(written, lines={since(at): line for at, line in written.lines.items()}),
+    )
+
+
+def _read(entry: TableEntry, columns: tuple[str, ...], step_s: float | None) -> Series:
     is_mdf, is_mat = _is_mdf(entry.file), entry.file.suffix.lower() == ".mat"
     for key, value in ("sheet", entry.sheet), ("range", entry.range):
         if value is not None and (is_mdf or is_mat):

@@ -4,6 +4,7 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
+from convoy.scenario.model import own_models
 from convoy.scenario.model.interface import Interface
 from convoy.scenario.model.plan import Plan
 
@@ -23,7 +24,7 @@ def added(plan: Plan, offered: Sequence[Interface], outdated: Collection[str]) -
                 f"{build} was not current at submission: {supplier} had changed or removed its file. "
                 f"Submit again once `convoy models {model}` shows a newer build"
             )
-        if (model, sha256) in dead:
+        if (model, sha256) in dead and not own_models.is_own(model):  # a run shows that one's log
             remarks.append(
                 f"{build} failed before its first step ended when its host tried it with its default "
                 f"parameters; `convoy host check` tells {supplier} why"

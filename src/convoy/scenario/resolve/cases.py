@@ -1,4 +1,4 @@
-"""Resolves the many cases of a sweep quickly, as most differ from an earlier one only in a few numbers."""
+"""Resolves the many cases of a sweep quickly, as most differ from an earlier one only in some numbers."""
 
 from collections.abc import Callable, Hashable, Iterable
 from contextlib import suppress
@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.model import validation
-from convoy.scenario.model.definition import Scenario, Unit
+from convoy.scenario.model.definition import Scenario, Series, Unit
 from convoy.scenario.model.interface import Interface, Variable
-from convoy.scenario.model.plan import UNCONNECTED, Feed, Plan
+from convoy.scenario.model.plan import UNCONNECTED, Feed, Plan, Table
 from convoy.scenario.resolve import labels
-from convoy.scenario.resolve.assignment import Assigned, assign, assign_number
-from convoy.scenario.resolve.catalogue import Catalogue, Entry
+from convoy.scenario.resolve.inputs.assignment import Assigned, assign, assign_number
+from convoy.scenario.resolve.inputs.catalogue import Catalogue, Entry
 
 _KEPT_ALIKE = 8
 _KEPT_BYTES = 16 << 20  # encoded
@@ -69,6 +69,23 @@ def _given(unit: Unit) -> dict[str, bytes]:
     return {key: _encode((value, unit.origins.get(key))) for key, value in unit.parameters.items()}
 
 
+def _outline(series: Series) -> object:
+    """All but its numbers, and what only serves to refuse those. One that has none is left as it is."""
+    if not series.times_s:
+        return series
+    rest = replace(series, times_s=b"", values=b"", doubt=None, written=None)
+    return rest, len(series.times_s), len(series.values)
+
+
+def _takes_other_numbers(plan: Plan, bare: Scenario) -> bool:
+    """Whether nothing but `table_sampling.checked` has looked at its tables' numbers.
+
+    They must also fit the type of an input that is no Float64, equal a first guess, or be level if held.
+    """
+    own = (table for table in plan.tables if bare.tables[table.name].times_s)
+    return not plan.stated.guesses and not any(table.types or table.held for table in own)
+
+
 class _Case:
     """A scenario that was resolved in full."""
 
@@ -109,7 +126,20 @@ class _Case:
             written = ((name, unit.written) for name, unit in scenario.units.items())
         parameters = {name: each for name, each in written if each}
         stated = replace(self.plan.stated, labels=scenario.labels, parameters=parameters)
-        return replace(self.plan, name=scenario.name, groups=tuple(groups), stated=stated)
+        tables = tuple(self._table(table, scenario.tables[table.name]) for table in self.plan.tables)
+        return replace(self.plan, name=scenario.name, groups=tuple(groups), tables=tables, stated=stated)
+
+    def _table(self, table: Table, series: Series) -> Table:
+        """The series differs from this case's own only if the plan `_takes_other_numbers`."""
+        if not series.times_s or series == self._scenario.tables[table.name]:
+            return table
+        from convoy.scenario.semantics.table_sampling import checked  # imports numpy
+
+        may_read_last_row = any(each.delay_steps == 0 for each in self.plan.connections)
+        found = checked(table.name, series, {}, self.plan.step_s, self.plan.steps, may_read_last_row)
+        if found.held:
+            raise Refused("it needs a plan of its own")
+        return found
 
 
 class Cases:
@@ -130,15 +160,19 @@ class Cases:
             (name, *unit.parameters, replace(unit, parameters={}, origins={}, written={}))
             for name, unit in bare.units.items()
         ]
-        rest = replace(bare, name="", origin="", units={}, labels={}, original=None)
-        key = _encode((rest, units)), tables
-        for case in (alike := self._known.get(key, [])):
+        rest = _encode(
+            (replace(bare, name="", origin="", units={}, labels={}, original=None, tables={}), units)
+        )
+        outlines = {name: _outline(series) for name, series in bare.tables.items()}
+        exact, loose = (rest, tables, _encode([bare.tables])), (rest, tables, _encode(outlines))
+        for case in (*self._known.get(exact, ()), *self._known.get(loose, ())):
             with suppress(Refused):  # the resolver has the words for any fault
                 return case.varied(bare), case.plan
         plan, models = self._resolve(scenario := whole())
-        if not scenario.earlier and len(alike) < _KEPT_ALIKE:
+        key = loose if _takes_other_numbers(plan, bare) else exact
+        if not scenario.earlier and len(self._known.get(key, ())) < _KEPT_ALIKE:
             if self._known_bytes > _KEPT_BYTES:
                 self._known, self._known_bytes = {}, 0
             self._known.setdefault(key, []).append(_Case(scenario, plan, models))
-            self._known_bytes += len(key[0]) + len(_encode(replace(plan, tables=())))
+            self._known_bytes += len(rest) + len(exact[-1]) + len(_encode(replace(plan, tables=())))
         return plan, plan

@@ -11,11 +11,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model import elements, limits, measures, parameters
+from convoy.scenario.model import elements, expressions, limits, measures, parameters
 from convoy.scenario.model.definition import at, placed
-from convoy.scenario.model.interface import FLOATS, Variable, VariableType
+from convoy.scenario.model.expressions import Cells, Node
+from convoy.scenario.model.interface import FLOATS, Variable
 from convoy.scenario.model.plan import STEP_TOLERANCE, Column, Plan
 from convoy.scenario.model.rules import Check, Figure, Level, Rule, Rules, Take, Time
+from convoy.scenario.quantities import dimensions
 from convoy.scenario.quantities.table_columns import (
     compared,
     heading_of,
@@ -23,8 +25,9 @@ from convoy.scenario.quantities.table_columns import (
     require_sampling,
     table_columns,
 )
-from convoy.scenario.resolve import enumerations, vehicle_units
-from convoy.text import quoted, suggestion
+from convoy.scenario.resolve import vehicle_units
+from convoy.scenario.resolve.inputs import enumerations
+from convoy.text import listed, quoted, suggestion
 
 Number = int | float
 
@@ -36,21 +39,33 @@ _NAME = re.compile(r"\w[\w .-]*")  # it heads a spreadsheet's column, and must n
 _SECONDS = Variable("time", unit="s")
 
 
-class Cells(Struct, frozen=True, array_like=True):
-    """Where a signal lies in a row that has the tables' cells after the saved ones."""
-
-    first: int
-    count: int
-    type: VariableType
-
-
 class Probe(Struct, frozen=True, array_like=True):
-    """A signal, or `signal - (factor * minus + offset)`."""
+    """A signal, or `signal - (factor * minus + offset)`, or an expression whose first signal that is."""
 
     signal: Cells
     minus: Cells | None = None
     conversion: tuple[float, float] | None = None
     narrow: bool = False  # one is a Float32 and the other a table's column, so what rounds alike is equal
+    expression: Node | None = None
+
+    @property
+    def reads(self) -> list[Cells]:
+        nodes = self.expression.walk() if self.expression else ()
+        return [each.cells for each in nodes if each.cells] or [*filter(None, (self.signal, self.minus))]
+
+    @property
+    def work(self) -> int:
+        """The values that it takes for each row."""
+        nodes = self.expression.walk() if self.expression else ()
+        return sum(each.cells.count if each.cells else 1 for each in nodes) or self.signal.count
+
+
+class Display(Struct, frozen=True, array_like=True):
+    """The unit in which a limit was written, and the conversion to it."""
+
+    unit: str
+    factor: float
+    offset: float
 
 
 class Watch(Struct, frozen=True, array_like=True):
@@ -66,6 +81,8 @@ class Watch(Struct, frozen=True, array_like=True):
     unit: str | None = None
     conversion: tuple[float, float] | None = None  # of a figure, to that unit
     slack: tuple[float, float] = (0, 0)  # by which a value may pass `low` and `high`, and count as equal
+    display: Display | None = None
+    limit: "Watch | None" = None  # of a figure: a check on its one value
 
     @property
     def bounds(self) -> tuple[Number | None, Number | None]:
@@ -105,8 +122,11 @@ def resolve_each(plan: Plan, rules: Rules) -> tuple[dict[str, Watch], dict[str, 
     for name, figure in rules.figures.items():
         with trying(f"figures.{name}"):
             _check_name(name)
-            figures[name] = _figure(figure, plan, columns)
-    cells = sum(watch.probe.signal.count for watch in (*checks.values(), *figures.values()))
+            watch = _figure(figure, plan, columns)
+            if watch.limit and name in rules.checks:
+                raise Refused("has a limit, and a check has the same name; rename one")
+            figures[name] = watch
+    cells = sum(watch.probe.work for watch in (*checks.values(), *figures.values()))
     limits.require(cells, MOST_CELLS, "values a row in checks and figures")
     return checks, figures, next(iter(refusals), None)
 
@@ -162,11 +182,7 @@ def _check(check: Check, plan: Plan, columns: dict[str, Column], rounds: bool = 
     probe, variable = _probe(check, plan, columns)
     if variable.type == "Float32" and not rounds:
         variable = replace(variable, type="Float64")
-    low, high = _level("min", check.min, variable), _level("max", check.max, variable)
-    if low is None and high is None:
-        raise Refused("has no limit; give min, max or both")
-    if low is not None and high is not None and low > high:
-        raise Refused(f"min = {quoted(check.min)} is above max = {quoted(check.max)}")
+    low, high = _limits(check, variable)
     first, last = _span(check, plan)
     allowed_steps = math.floor(_steps("longer_than", check.longer_than or 0.0, plan) + STEP_TOLERANCE)
     if allowed_steps > last - first:
@@ -174,12 +190,32 @@ def _check(check: Check, plan: Plan, columns: dict[str, Column], rounds: bool = 
             f"longer_than: its rows last {(last - first) * plan.step_s:g} s, so it could never fail"
         )
     slack = _slack(probe, variable, check.min, check.max) if rounds else (0, 0)
-    return Watch(None, probe, first, last, low, high, allowed_steps, variable.unit, None, slack)
+    display = _display(check, variable)
+    return Watch(None, probe, first, last, low, high, allowed_steps, variable.unit, None, slack, display)
+
+
+def _limits(rule: Check | Figure, variable: Variable) -> tuple[Number | None, Number | None]:
+    low, high = _level("min", rule.min, variable), _level("max", rule.max, variable)
+    if low is None and high is None:
+        raise Refused("has no limit; give min, max or both")
+    if low is not None and high is not None and low > high:
+        raise Refused(f"min = {quoted(rule.min)} is above max = {quoted(rule.max)}")
+    return low, high
+
+
+def _display(rule: Check | Figure, variable: Variable) -> Display | None:
+    for stated in (rule.max, rule.min) if variable.type in FLOATS else ():
+        if isinstance(stated, str) and (quantity := parameters.SPACED_QUANTITY.fullmatch(stated)):
+            with suppress(Refused):  # one of the model's display units may be an inverse
+                unit = parameters.unit_meant(quantity[2], variable)
+                change = measures.conversion(Variable("", unit=unit), variable)
+                return change and Display(quantity[2], 1 / change[0], -change[1] / change[0])
+    return None
 
 
 def _figure(figure: Figure, plan: Plan, columns: dict[str, Column]) -> Watch:
     probe, variable = _probe(figure, plan, columns)
-    if probe.signal.count > 1 and figure.take not in ("min", "max", "crossing"):
+    if probe.signal.count > 1 and not probe.expression and figure.take not in ("min", "max", "crossing"):
         raise Refused(
             f"{figure.signal} is an array; name an element, as in {_first(figure.signal, variable)}"
         )
@@ -197,14 +233,24 @@ def _figure(figure: Figure, plan: Plan, columns: dict[str, Column]) -> Watch:
     if figure.unit is not None:
         with at("unit"):
             if not variable.unit:
-                raise Refused(f"{figure.signal} declares no unit to convert from")
+                raise Refused(f"{figure.subject} declares no unit to convert from")
             conversion = measures.conversion(
                 variable, Variable("", unit=figure.unit, relative=variable.relative)
             )
             if conversion and conversion[1] and figure.take == "rms":
                 raise Refused(f"an rms has no meaning in {figure.unit}, whose zero lies elsewhere")
-    unit = figure.unit or variable.unit
-    return Watch(figure.take, probe, *_span(figure, plan), low, high, 0, unit, conversion, slack)
+    watch = Watch(figure.take, probe, *_span(figure, plan), low, high, 0, figure.unit or variable.unit)
+    if conversion:
+        variable = Variable("", unit=figure.unit, relative=variable.relative)
+    elif figure.take in ("mean", "rms"):
+        variable = replace(variable, type="Float64", items=())
+    if (figure.min, figure.max) == (None, None):
+        return replace(watch, conversion=conversion, slack=slack)
+    low, high = _limits(figure, variable)
+    near = [measures.rounding(each or 0, variable) if conversion else 0 for each in (low, high)]
+    near = [*map(max, near, _slack(probe, variable, figure.min, figure.max))]
+    limit = replace(watch, low=low, high=high, slack=(near[0], near[1]), display=_display(figure, variable))
+    return replace(watch, conversion=conversion, slack=slack, limit=limit)
 
 
 def _slack(probe: Probe, variable: Variable, low: Level | None, high: Level | None) -> tuple[float, float]:
@@ -242,15 +288,19 @@ def _level(key: str, value: Level | None, variable: Variable) -> Number | None:
 
 def _probe(rule: Check | Figure, plan: Plan, columns: dict[str, Column]) -> tuple[Probe, Variable]:
     """With a variable that has the unit of its values."""
+    if rule.expression is not None:
+        return _expression(rule, rule.expression, plan, columns)
+    if not rule.signal:
+        raise Refused("needs a signal or an expression")
     with at("signal"):
-        cells, variable = _find(rule.signal, columns)
+        cells, variable = _find(rule.signal, plan, columns)
     vehicle_units.require_limited(plan, rule)
     if rule.minus is None:
         if cells.first >= plan.row_cells:
             require_sampling(plan, rule.signal, variable)
         return Probe(cells), variable
     with at("minus"):
-        other_cells, other = _find(rule.minus, columns)
+        other_cells, other = _find(rule.minus, plan, columns)
         if other_cells.count not in (1, cells.count):
             raise Refused(f"{rule.minus} has {other_cells.count} elements, and {rule.signal} {cells.count}")
         shapes = [[size for size in each.shape if size != 1] for each in (other, variable)]
@@ -284,10 +334,47 @@ def _probe(rule: Check | Figure, plan: Plan, columns: dict[str, Column]) -> tupl
     return Probe(cells, other_cells, conversion, narrow), difference
 
 
-def _find(signal: str, columns: dict[str, Column]) -> tuple[Cells, Variable]:
+def _expression(
+    rule: Check | Figure, text: str, plan: Plan, columns: dict[str, Column]
+) -> tuple[Probe, Variable]:
+    def find(signal: str) -> tuple[Cells, Variable]:
+        cells, variable = _find(signal, plan, columns)
+        if cells.first >= plan.row_cells:
+            require_sampling(plan, signal, variable)
+            vehicle_units.require_convertible(plan, signal)
+            if not variable.unit:  # then it holds plain numbers, as a count does
+                variable = replace(variable, type="Int64")
+        return cells, variable
+
+    if rule.signal or rule.minus is not None:
+        raise Refused("gives both an expression and a signal or minus; keep one of them")
+    with at("expression"):
+        quantity = dimensions.resolved(expressions.parsed(text), find)
+        if not (first := next((each.cells for each in quantity.node.walk() if each.cells), None)):
+            raise Refused("reads no signal")
+    for key, stated in rule.levels():
+        with at(key):
+            if dimensions.has_offset(stated) and not quantity.is_absolute:
+                raise Refused("the expression may be a difference of temperatures; give this in K")
+            if quantity.converted_from and not isinstance(stated, str) and (stated or quantity.is_absolute):
+                raise Refused(
+                    f"values in {quoted(quantity.converted_from)} are converted to SI units here, so give "
+                    'this with its unit, as in "20 km/h"'
+                )
+    return Probe(replace(first, count=1), expression=quantity.node), quantity.variable
+
+
+def _find(signal: str, plan: Plan, columns: dict[str, Column]) -> tuple[Cells, Variable]:
     column = columns.get(column_name(signal, columns))
     if column is None:
-        raise Refused(f"the run has no signal {quoted(signal)}{suggestion(signal, columns)}")
+        names = signal, elements.split(signal)[0]
+        if sources := [each.source for each in plan.connections if each.target in names]:
+            raise Refused(f"{quoted(signal)} is an input; name what feeds it, which is {listed(sources)}")
+        advice = "; for arithmetic, use expression" if re.search(r"\*| [-+/] ", signal) else ""
+        raise Refused(
+            f"the run has no signal {quoted(signal)} among its outputs and tables' columns"
+            + (advice or suggestion(signal, columns))
+        )
     variable = column.variable
     if variable.type in ("String", "Binary") or not variable.cells:
         raise Refused(f"{signal} holds no numbers")

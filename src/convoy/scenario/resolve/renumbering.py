@@ -7,7 +7,7 @@ from convoy.errors import Refused
 from convoy.scenario.model import elements
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.interface import Variable
-from convoy.scenario.resolve.catalogue import Catalogue, Entry
+from convoy.scenario.resolve.inputs.catalogue import Catalogue, Entry
 from convoy.text import quoted
 
 

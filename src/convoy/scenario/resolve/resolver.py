@@ -6,29 +6,26 @@ from collections.abc import Iterator, Mapping, Sequence
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model import limits, parameters, patterns, sized_variables, solvers, validation
+from convoy.scenario.model import (
+    limits,
+    own_models,
+    parameters,
+    patterns,
+    sized_variables,
+    solvers,
+    validation,
+)
 from convoy.scenario.model.definition import Scenario, Unit, at, placed
 from convoy.scenario.model.interface import FLOATS, SCOUTS_LOST, Interface, Variable
-from convoy.scenario.model.plan import EDITION, Connection, Group, Heading, Plan, Stated, Table
+from convoy.scenario.model.plan import EDITION, Connection, Group, Heading, Inlet, Plan, Stated, Table
 from convoy.scenario.quantities.table_columns import headings_of, table_columns
-from convoy.scenario.resolve import (
-    checks,
-    enumerations,
-    events,
-    first_guesses,
-    labels,
-    mentions,
-    renumbering,
-    resolutions,
-    stop_conditions,
-    timing,
-    vehicle_units,
-    wiring,
-)
-from convoy.scenario.resolve.assignment import Assigned, assign
-from convoy.scenario.resolve.catalogue import Catalogue, Entry
-from convoy.scenario.resolve.cell_layout import Layout, Member
+from convoy.scenario.resolve import checks, labels, renumbering, stop_conditions, timing, vehicle_units
 from convoy.scenario.resolve.implied_units import ImpliedUnits, implied_by
+from convoy.scenario.resolve.inputs import enumerations, events, first_guesses, mentions, resolutions, wiring
+from convoy.scenario.resolve.inputs.assignment import Assigned, assign
+from convoy.scenario.resolve.inputs.catalogue import Catalogue, Entry
+from convoy.scenario.resolve.layout import bands
+from convoy.scenario.resolve.layout.cell_layout import Layout, Member
 from convoy.text import listed
 
 
@@ -42,17 +39,19 @@ def resolve_all(
     models: Sequence[Interface],
     step_costs_s: Mapping[str, float] | None = None,
     implied: ImpliedUnits | None = None,
+    like: Plan | None = None,
 ) -> list[Plan]:
     """A plan for each scenario of a batch, or Refused for the first that has a fault.
 
     The costs, by model, decide only which units share a group. Calls for one batch share `implied`.
+    Groups and rows are laid out `like` another plan's, if they can be.
     """
     limits.require(len(scenarios), limits.SCENARIOS, "scenarios in a batch")
     catalogue, implied = Catalogue(models), implied or ImpliedUnits()
     plans = []
     for scenario in scenarios:
         with at(scenario.origin):
-            plans.append(_resolve(scenario, catalogue, step_costs_s or {}))
+            plans.append(_resolve(scenario, catalogue, step_costs_s or {}, like))
             if scenario.stored is None:  # a rerun repeats what was accepted
                 implied.require_one(implied_by(plans[-1], plans[-1].rules))
                 vehicle_units.require_fed(scenario, plans[-1], catalogue)
@@ -62,15 +61,20 @@ def resolve_all(
 def notes(plan: Plan) -> list[str]:
     """What the engineer should know on submitting: what recovers slowly, and what holds a loop back."""
     said = [*plan.stated.builds, *plan.stated.remarks]
+    said += [f"its results are {plan.coupled.within.label}"] if plan.coupled else []
     if replayed := [unit.name for group in plan.groups if not group.exact_state for unit in group.spec.units]:
         said.append(f"if a host is lost, these units recover by replay from step 0: {', '.join(replayed)}")
     stages: dict[int, list[Group]] = {}
     for group in plan.groups:
         stages.setdefault(group.stage, []).append(group)
-    for loop in stages.values():
+    for loop in list(stages.values())[
+        bool(plan.coupled) :
+    ]:  # a coupled one has scouts, and few of their limits
         blocking = [f"{name} ({group.supplier})" for group in loop for name in group.without_scouts]
         members = listed(unit.name for group in loop for unit in group.spec.units)
-        if len(loop) > 1 and blocking:
+        if len(loop) > 1 and any(own_models.is_own(group.supplier) for group in loop):
+            said.append(f"the loop of {members} runs without scouts, as {own_models.NO_SCOUTS}")
+        elif len(loop) > 1 and blocking:
             said.append(
                 f"the loop of {members} runs without scouts, as they are not switched on for "
                 + ", ".join(blocking)
@@ -96,7 +100,9 @@ def notes(plan: Plan) -> list[str]:
     return said
 
 
-def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str, float]) -> Plan:
+def _resolve(
+    scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str, float], like: Plan | None
+) -> Plan:
     steps = validation.check(scenario)
     wires = tuple(validation.in_steps(wire, scenario.step_s) for wire in scenario.connections)
     scenario = replace(scenario, connections=wires)
@@ -137,9 +143,12 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
         couplings = resolutions.applied(scenario.resolutions, couplings)
     tables = _tables(scenario, entries, couplings, steps)
     effects = events.effects(scenario, steps, entries, couplings, given)
+    kept, within = _kept(scenario, members), scenario.within
     layout = Layout(
-        scenario.step_s, members, couplings, effects, tables, _kept(scenario, members), step_costs_s
+        scenario.step_s, members, couplings, effects, tables, kept, step_costs_s, bool(within), like
     )
+    with at("coupling"):
+        coupled = bands.pinned(within, layout, couplings.values()) if within else None
     connections = tuple(
         Connection(
             wire.source,
@@ -150,6 +159,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
             wire.resolution,
             coupling.map,
             wire.average,
+            wire.term,
         )
         for coupling in couplings.values()
         for wire in [coupling.wire]
@@ -157,7 +167,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
     stated = _stated(scenario, members, assigned, given, couplings)
     plan = Plan(
         scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns,
-        connections, stated, edition=0 if scenario.earlier else EDITION, date=scenario.date,
+        connections, stated, edition=0 if scenario.earlier else EDITION, date=scenario.date, coupled=coupled,
     )  # fmt: skip
     stored = scenario.stored
     guesses = stored.guesses if stored else first_guesses.checked(plan, assigned, couplings, effects)
@@ -225,6 +235,7 @@ def _stated(
             scaled = dict.fromkeys([*heading.scaled, (measure, *coupling.conversion)])
             headings[coupling.signal] = replace(heading, scaled=(*scaled,))
     fed = {(each.consumer, each.target.whole.identity) for each in couplings.values() if not each.target.at}
+    inputs = (each.input for each in couplings.values())
     stated = Stated(
         column_units=column_units,
         versions={m.name: m.interface.version[: limits.NAME_BYTES] for m in members if m.interface.version},
@@ -235,6 +246,7 @@ def _stated(
         vehicle_units={key: own for key, own in scenario.vehicle_units.items() if key in column_units},
         any_step=tuple(name for name, unit in scenario.units.items() if unit.any_step),
         integrable=tuple(m.name for m in members if m.interface.model_exchange and not m.solver),
+        inlets=tuple(Inlet(v.unit, v.type, v.cells, v.shape, v.items) for v in inputs),
     )
     if earlier := scenario.earlier:
         remark = "it is read as the earlier release read it; submit its file again to have today's checks"

@@ -4,6 +4,8 @@ import hashlib
 import struct
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from functools import lru_cache
+from itertools import chain
 
 import msgspec
 from msgspec import Struct
@@ -137,14 +139,16 @@ def varied(runs: Sequence[Mapping[str, Setting]]) -> list[str]:
     def varies(name: str) -> bool:
         unit, _, key = name.partition(".")
         model = f"{unit}.model"
-        if key == "version" and any(model in run for run in runs):
+        if key == "version" and model in names:
             versions = {(run.get(model), run.get(name)) for run in runs}
             return len(versions) > len(dict(versions))
         if key == "model":
             return len({run[name] for run in runs if name in run}) > 1
-        return any(run.get(name) != runs[0].get(name) for run in runs)
+        first = runs[0].get(name)
+        return any(run.get(name) != first for run in runs)
 
-    return list(filter(varies, dict.fromkeys(name for run in runs for name in run)))
+    names = dict.fromkeys(chain.from_iterable(runs))
+    return list(filter(varies, names))
 
 
 def _parameter(plan: Plan, unit: str, key: str) -> str:
@@ -155,7 +159,12 @@ def _parameter(plan: Plan, unit: str, key: str) -> str:
 
 def _table_hash(plan: Plan, table: Table) -> str:
     units = [plan.stated.column_units.get(f"{table.name}.{column}") for column in table.columns]
-    return _hash(table.times_s + table.values + repr((table.interpolation, units)).encode())
+    return _joined_hash(table.times_s, table.values, repr((table.interpolation, units)).encode())
+
+
+@lru_cache(maxsize=8)  # a large table that a batch's runs share is then hashed once
+def _joined_hash(*parts: bytes) -> str:
+    return _hash(b"".join(parts))
 
 
 def _cell(value: Value) -> Setting:

@@ -39,8 +39,8 @@ def resolve(
 def _ending(plan: Plan, name: str, stop: Check, stored: _Limits | None) -> Ending:
     watch = checks.watch_of(plan, name, replace(stop, min=stored[0], max=stored[1]) if stored else stop)
     cells = watch.probe.signal
-    if stop.minus is not None or cells.first >= plan.row_cells:
-        raise Refused("a stop looks at one output of a unit, and at no table or difference")
+    if stop.minus is not None or stop.expression or cells.first >= plan.row_cells:
+        raise Refused("a stop looks at one output of a unit, and at no table, difference or expression")
     limits.require(
         watch.allowed_steps * plan.row_cells, limits.HISTORY_CELLS, "values in the rows of longer_than"
     )

@@ -1,8 +1,11 @@
 """From a plan back to a scenario, to run it again."""
 
+from msgspec.structs import replace
+
 from convoy.scenario.model.definition import Scenario, Series, Stored, Unit, Wire
 from convoy.scenario.model.interface import Value
 from convoy.scenario.model.plan import Connection, Heading, Plan, Stated, Table, UnitSpec
+from convoy.scenario.model.within import VERSION
 from convoy.scenario.quantities.table_columns import heading_of
 
 
@@ -16,7 +19,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
     # Today's rules may read a plan of edition 0 otherwise, so to repeat it takes its numbers as they are.
     repeats_earlier = not plan.edition and not current_models
     stated = Stated() if repeats_earlier else plan.stated
-    converted = set(stated.converted)
+    converted, within = set(stated.converted), plan.coupled.within if plan.coupled else None
     units = {
         unit.name: Unit(
             f"{supplier}/{unit.model}",
@@ -32,6 +35,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
             needs_stop=unit.needs_stop,
             written={} if current_models else stated.parameters.get(unit.name, {}),
             solver="convoy" if unit.solver else None,
+            locals=unit.locals,
             solver_version=None if current_models else unit.solver,
         )
         for supplier, unit in plan.unit_specs()
@@ -42,7 +46,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         step_s=plan.step_s,
         stop_s=plan.steps * plan.step_s,
         units=units,
-        connections=tuple(_wire(each, each.target in converted, stated) for each in plan.connections),
+        connections=tuple(_wire(each, each.key in converted, stated) for each in plan.connections),
         tables={table.name: _series(table, plan, current_models) for table in plan.tables},
         keep=stated.keep if plan.edition else tuple(column.name for column in plan.columns) or None,
         rules=plan.rules or None,
@@ -52,13 +56,14 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         events=stated.events,
         vehicle_units=stated.vehicle_units,
         date=None if current_models else plan.date,
+        within=replace(within, version=VERSION) if within and current_models else within,
     )
 
 
 def _stored(plan: Plan, converted: set[str]) -> Stored:
     stops = zip(plan.stated.stops, plan.endings, strict=False)  # units' own endings follow those
     return Stored(
-        {c.target: c.conversion for c in plan.connections if c.conversion and c.target in converted},
+        {c.key: c.conversion for c in plan.connections if c.conversion and c.key in converted},
         {name: (ending.low, ending.high) for name, ending in stops},
         plan.stated.column_units,
         plan.stated.guesses,
@@ -106,7 +111,7 @@ def _unit_fed(heading: Heading) -> str | None:
 
 def _wire(connection: Connection, convert: bool, stated: Stated) -> Wire:
     factor, offset = (None, None) if convert else connection.conversion or (None, None)
-    from_unit, to_unit = stated.connectors.get(connection.target, (None, None))
+    from_unit, to_unit = stated.connectors.get(connection.key, (None, None))
     return Wire(
         connection.source,
         connection.target,
@@ -120,4 +125,5 @@ def _wire(connection: Connection, convert: bool, stated: Stated) -> Wire:
         from_unit=from_unit,
         to_unit=to_unit,
         average=connection.average,
+        term=connection.term,
     )

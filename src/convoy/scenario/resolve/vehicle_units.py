@@ -1,13 +1,13 @@
 """A sweep may give a constant or a column another unit than its vehicle does only where that is converted."""
 
 from convoy.errors import Refused
-from convoy.scenario.model import elements
+from convoy.scenario.model import elements, measures
 from convoy.scenario.model.definition import CONSTANTS, Scenario
 from convoy.scenario.model.interface import Variable
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.model.rules import Check, Figure
 from convoy.scenario.quantities import connectors
-from convoy.scenario.resolve.catalogue import Catalogue
+from convoy.scenario.resolve.inputs.catalogue import Catalogue
 from convoy.text import quoted
 
 
@@ -36,10 +36,16 @@ def require_compared(plan: Plan, signal: str, other: str, variable: Variable) ->
 
 def require_limited(plan: Plan, rule: Check | Figure) -> None:
     """That the rule's limits mean what they do without the sweep."""
-    levels = (rule.min, rule.max) if isinstance(rule, Check) else (rule.above, rule.below)
-    plain = [each for each in levels if isinstance(each, int | float)]
+    plain = [each for _, each in rule.levels() if isinstance(each, int | float)]
     if any(plain) or (plain and not rule.minus):  # a difference of 0 is that in every unit
         _require_kept(plan, rule.signal, "meets a limit that states no unit")
+
+
+def require_convertible(plan: Plan, signal: str) -> None:
+    """Of a column in an expression, which converts it only from a unit that is known."""
+    units = plan.stated.vehicle_units.get(signal), plan.stated.column_units.get(signal)
+    if not all(measures.usual(each or "") for each in units):
+        _require_kept(plan, signal, "an expression reads it")
 
 
 def _require_kept(plan: Plan, signal: str, use: str) -> None:

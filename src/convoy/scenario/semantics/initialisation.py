@@ -98,7 +98,8 @@ class Treatments(Struct):
 
 def most_rounds(plan: Plan) -> int:
     """A value can pass one connection a round, and one more round shows that nothing changes."""
-    for_connections = min(len(plan.connections) + 1, _ROUNDS_FOR_CONNECTIONS) if plan.edition else 0
+    connections = sum(each.term <= 1 for each in plan.connections)
+    for_connections = min(connections + 1, _ROUNDS_FOR_CONNECTIONS) if plan.edition else 0
     return max(len(plan.units), for_connections)
 
 

@@ -82,9 +82,9 @@ class XmlNode(NamedTuple):
             raise Refused(f"{self}: {quoted(text)} is neither true nor false")
         return text.strip().lower() in ("true", "1")
 
-    def number(self, text: str) -> float:
+    def number(self, text: str, may_be_infinite: bool = False) -> float:
         try:
-            if math.isfinite(number := float(text)):
+            if math.isfinite(number := float(text)) or may_be_infinite:
                 return number
         except ValueError:
             pass

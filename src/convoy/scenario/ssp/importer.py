@@ -15,7 +15,7 @@ from convoy.scenario.model.elements import Index
 from convoy.scenario.model.interface import Interface, Value, Variable
 from convoy.scenario.quantities import connectors
 from convoy.scenario.quantities.connectors import IDENTITY, NO_UNITS
-from convoy.scenario.resolve.wiring import can_give, mixes_enumeration
+from convoy.scenario.resolve.inputs.wiring import can_give, mixes_enumeration
 from convoy.scenario.ssp import counting, matching, precedence, values
 from convoy.scenario.ssp.documents import Documents, XmlNode, on_disk
 from convoy.scenario.ssp.matching import Found, Match
@@ -225,6 +225,10 @@ class _Draft:
         _, bound, hops = offer
         kind, variable = self._published(end, index)
         given = values.delivered(bound, hops)
+        if kind in ("parameter", "input") and not all(
+            math.isfinite(v) for v in given if isinstance(v, float)
+        ):
+            raise Refused(f"{bound.hop.node}: the value for {name} is not a finite number; give a large one")
         is_measure = type(given[0]) in (int, float)
         if is_measure:
             values.require_one_reading((bound.unit, None), hops, end.unit)
@@ -316,9 +320,9 @@ class _Draft:
             connection["convert"] = True
         connection |= {key: msgspec.to_builtins(connectors.written(each)) for key, each in assumed.items()}
         if pairs := values.mapped(hops):
-            output, later = self._published(source, read)[1], values.later_sources(hops)
+            output, spare = self._published(source, read)[1], values.spare_sources(hops)
             for old, new in pairs.items():
-                if old not in later or (output and can_give(output, old)):
+                if old not in spare or (output and can_give(output, old)):
                     connection.setdefault("map", []).append([old, new])
                 elif not output:
                     connection.setdefault("spare_map", []).append([old, new])

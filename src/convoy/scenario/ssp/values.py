@@ -233,10 +233,14 @@ def mapped(hops: Sequence[Hop]) -> dict[Value, Value]:
     return whole
 
 
-def later_sources(hops: Sequence[Hop]) -> set[Value]:
-    """The values that only later mappings start from. An enumeration at the way's start may lack them."""
+def spare_sources(hops: Sequence[Hop]) -> set[Value]:
+    """The values that the way's start may never give.
+
+    Those are integers that not every type holds, and what only later mappings start from.
+    """
     first = next(filter(None, (mapped([hop]) for hop in hops)))
-    return {old for old in mapped(hops) if old not in first and not isinstance(old, bool)}
+    sources = (old for old in mapped(hops) if not isinstance(old, bool))
+    return {old for old in sources if old not in first or (isinstance(old, int) and not 0 <= old <= 127)}
 
 
 def last_unit(bound: Bound, hops: Sequence[Hop]) -> tuple[Variable | None, Hop | None]:
@@ -339,7 +343,7 @@ def _contents(referrer: XmlNode, inline: str, owner: XmlNode, documents: Documen
 
 def _value(node: XmlNode, kind: str, text: str) -> Value:
     if kind in _REALS:
-        return node.number(text)
+        return node.number(text, may_be_infinite=True)  # only one that is used must be finite
     if kind in _INTEGERS:
         return node.integer(text)
     return node.truth(text) if kind == "Boolean" else text

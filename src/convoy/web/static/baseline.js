@@ -8,10 +8,10 @@ import { count, listed, moment, sentence, value, whole } from "./words.js";
 export const EARLIER = "earlier";
 const LISTED_CHANGES = 6;
 
-function changeItems({ models, changes }) {
+function changeItems({ models, changes, interfaces, outcomes }) {
   const item = ({ what, before, after }) =>
     h("span", h("b", what), ` ${before ?? "not set"} → ${after ?? "not set"}`);
-  const all = [...changes, ...models].map(item);
+  const all = [...changes, ...models, ...outcomes, ...interfaces].map(item);
   if (!all.length) return dim("The same models, parameters, connections and tables.");
   const rest = all.slice(LISTED_CHANGES);
   return [

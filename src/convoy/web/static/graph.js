@@ -123,7 +123,7 @@ const facts = (pairs) =>
     pairs.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]),
   );
 
-function limitCard({ reason, remedy, limit, cycle, may_gain_by_tuning, total_s, lockstep_s, basis }) {
+function limitCard({ reason, remedy, limit, cycle, may_gain_by_coupling, total_s, lockstep_s, basis }) {
   const lap = !limit && [...cycle, ...cycle.slice(0, 1)].map((hop) => listed(hop.units, 2)).join(" → ");
   return card(
     "What limits it",
@@ -136,8 +136,8 @@ function limitCard({ reason, remedy, limit, cycle, may_gain_by_tuning, total_s, 
         lockstep_s > 1.2 * total_s && ["Without scouts", duration(lockstep_s)],
       ]),
     ),
-    may_gain_by_tuning &&
-      h(".item", dim("convoy tune looks for declarations that make it faster, and measures their error.")),
+    may_gain_by_coupling &&
+      h(".item", dim("If its models have adaptive solvers, [coupling] makes it faster, but not exact.")),
   );
 }
 

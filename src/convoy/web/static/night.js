@@ -14,7 +14,7 @@ const total = (runs, part) => runs.reduce((sum, run) => sum + (part(run) ?? 0), 
 const sizeOf = ({ runs, left_out }) => runs.length + left_out;
 const isOver = ({ overview }) => Object.keys(overview.states).every((state) => isEnded({ state }));
 
-function finish({ now, started_at, ended_at, overview, others_remaining_s: others_s, waits }) {
+function finish({ runs, now, started_at, ended_at, overview, others_remaining_s: others_s, waits }) {
   if (isOver({ overview })) {
     return figure(
       "Ended",
@@ -22,7 +22,7 @@ function finish({ now, started_at, ended_at, overview, others_remaining_s: other
       started_at && ended_at && `after ${duration(ended_at - started_at)}`,
     );
   }
-  if (waits) return figure("Forecast finish", "Queued", waits);
+  if (waits) return figure("Forecast finish", runs.some((run) => run.is_paused) ? "Paused" : "Queued", waits);
   const { remaining_s, states } = overview;
   if (remaining_s !== null)
     return figure("Forecast finish", moment(now + remaining_s), `in about ${duration(remaining_s)}`);
@@ -57,7 +57,7 @@ function passed({ counts, unchecked, unjudged }) {
 function figures(night, sheet) {
   const { runs, overview, left_out } = night;
   const steps = total(runs, (run) => run.steps);
-  // As in `convoy status`, steps that will never run are done.
+  // The bar also has the steps that will never run, in the colours of their runs.
   const doneBy = (name) =>
     total(runs, (run) => (run.state === name ? (isEnded(run) ? 1 : progress(run)) * run.steps : 0));
   const parts = ["finished", "running", "stalled", "queued", "failed", "cancelled"].map((name) => [
@@ -83,7 +83,7 @@ function figures(night, sheet) {
       others.map(([name, n]) => `${whole(n)} ${name}`).join(", ") || "none failed",
     ),
     passed(sheet),
-    figure("Done", h(".line", h("b", percent(overview.done)), bar(...parts)), note),
+    figure("Done", h(".line", h("b", percent(overview.reached)), bar(...parts)), note),
     finish(night),
     figure(
       "Recoveries",
@@ -184,7 +184,7 @@ function chips({ overview, runs }, { counts }, { state: chosen, only }) {
   ];
 }
 
-function batchPage(view, signal, batch, given, picker) {
+function batchPage(view, signal, batch, given, picker, lost) {
   const keys = ["state", "only", "find", "sort", "view", "x", "y"];
   const settings = Object.fromEntries(keys.map((key) => [key, given.get(key) ?? ""]));
   let [night, sheet] = [null, { figures: [], parameters: [], runs: {}, ended: null }];
@@ -202,7 +202,7 @@ function batchPage(view, signal, batch, given, picker) {
     for (const run of night.runs) Object.assign(run, sheet.runs[run.id]);
     const { failed, stalled } = night.overview.states;
     const warning = failed || stalled || sheet.counts?.["broke a limit"] || night.runs.some((run) => isFlagged(run) || run.warned) ? "⚠ " : "";
-    document.title = `${warning}${percent(night.overview.done)} · ${batch} · Convoy`;
+    document.title = `${warning}${percent(night.overview.reached)} · ${batch} · Convoy`;
     show(top, figures(night, sheet));
     show(needs, attention(night, batch));
     sweep.update(list.update(night.runs, sheet), sheet);
@@ -261,21 +261,23 @@ function batchPage(view, signal, batch, given, picker) {
     refused(reason) {
       document.title = "No such batch · Convoy";
       view.replaceChildren(title, empty("No such batch", reason));
+      lost();
     },
   });
   poll(signal, 3000, async () => show(load, loadSummary((await get("load", {}, signal)).hosts)));
 }
 
-/** Without an id it shows the newest batch, and turns to a newer one when that comes, but never to an older one. */
+/** Without an id it shows the newest batch, and turns to a newer one when that comes, but to an older one only if it is deleted. */
 export function nightPage(view, signal, id, settings) {
   const onchange = () => (location.hash = link("batch", picker.value));
   const picker = h("select.push", { "aria-label": "Batch", onchange });
-  let [shown, leave, known] = [null, new AbortController(), null];
+  let [shown, leave, known, isLost] = [null, new AbortController(), null, false];
 
   function open(batch) {
     leave.abort();
-    [shown, leave] = [batch, new AbortController()];
-    if (batch) return batchPage(view, AbortSignal.any([signal, leave.signal]), batch, settings, picker);
+    [shown, leave, isLost] = [batch, new AbortController(), false];
+    const lost = () => (isLost = true);
+    if (batch) return batchPage(view, AbortSignal.any([signal, leave.signal]), batch, settings, picker, lost);
     view.replaceChildren(
       empty("No runs yet", "Submit some with ", h("code", "convoy submit FILE"), ", and they appear here."),
     );
@@ -297,8 +299,9 @@ export function nightPage(view, signal, id, settings) {
     if (!location.hash.startsWith("#/batch/")) {
       const [before, [newest]] = [history.state, batches]; // the state outlives a reload
       const isNewer = newest && !known?.has(newest.id) && !(newest.submitted_at < before?.submitted_at);
-      if (isNewer) history.replaceState(newest, "");
-      if (isNewer || !known) open(history.state?.id);
+      const isDeleted = isLost && !batches.some((batch) => batch.id === shown);
+      if (isNewer || isDeleted) history.replaceState(newest ?? null, "");
+      if (isNewer || isDeleted || !known) open(history.state?.id);
     }
     known = new Set(batches.map((batch) => batch.id));
     const blank = !known.has(shown) && h("option", { value: shown, disabled: true }, "Choose a batch");

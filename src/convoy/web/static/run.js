@@ -26,12 +26,18 @@ function checksTab(signal, id, outline) {
   const element = h(".stack.scroll");
   const results = { true: ["finished", "passed"], false: ["failed", "broken"], null: ["queued", "open"] };
 
+  /** In the unit in which its limits were written. */
+  function amounts({ min, max, worst, unit, display }) {
+    const [shown, factor, offset] = display ?? [unit];
+    const convert = (each) => (display && typeof each === "number" ? +(factor * each + offset).toPrecision(12) : each);
+    return [...[min, max, worst].map(convert).map(value), shown];
+  }
+
   const checkRow = (check, outside, steps) => [
     h("b", check.name),
     state(...results[check.passed]),
-    check.signal,
-    ...[check.min, check.max, check.worst].map(value),
-    check.unit,
+    check.take ? `the ${check.take} of ${check.signal}` : check.signal,
+    ...amounts(check),
     check.first_step !== null && breachLink(id, check, outside[check.name], outline.step_s, steps),
   ];
 
@@ -106,7 +112,7 @@ function unitsTab(signal, id, outline) {
   return { element, update };
 }
 
-function timing({ now, status, forecast }) {
+function timing({ now, status, forecast, pause }) {
   const { started_at, ended_at, paused_s } = status;
   if (isEnded(status))
     return figure(
@@ -114,6 +120,7 @@ function timing({ now, status, forecast }) {
       ended_at ? moment(ended_at) : "–",
       started_at && ended_at ? `after ${duration(ended_at - started_at - paused_s)}` : "it never started",
     );
+  if (pause) return figure("Forecast finish", "Paused", "no forecast until it is resumed");
   const left_s = forecast?.remaining_s;
   if (left_s == null) return figure("Forecast finish", "Stalled", "no forecast while it waits");
   const basis = forecast.basis === "measured" ? "" : ", by a rough estimate";
@@ -176,7 +183,7 @@ function figures(run) {
 }
 
 function notices({ status, report, warned }) {
-  const { cancelled_by, cancelled_at, ended_at } = status;
+  const { cancelled_by, cancelled_at, ended_at, start_from } = status;
   const when = cancelled_at ?? ended_at;
   const cancelled =
     status.state === "cancelled" &&
@@ -187,10 +194,17 @@ function notices({ status, report, warned }) {
   return [
     status.error && !(report && isFlagged(report) && isEnded(report)) && h("p.notice.failed", status.error),
     status.stopped_by && h("p.notice.finished", `Finished early. ${status.stopped_by}.`),
+    start_from &&
+      h("p.notice.queued", "Starts from ", h("a", { href: link("run", start_from.run) }, start_from.run), ` at ${start_from.at} s.`),
     cancelled && h("p.notice.cancelled", cancelled),
     report && isFlagged(report) && h("p.notice", { class: toneOf(report) }, report.reason),
     warned && h("p.notice.stalled", `${warned}. Suppliers find the text under this run's id.`),
     waiting && h("p.notice.stalled", waiting),
+    status.coupling &&
+      h(
+        "p.notice.queued",
+        `Not exact: coupled with within = ${status.coupling.within} and within_change = ${status.coupling.within_change}.`,
+      ),
     status.notes.map((note) => h("p.notice.queued", note)),
   ];
 }
@@ -273,7 +287,7 @@ export function runPage(view, left, id = "", settings) {
     show(
       title,
       h("h1.cut", status.name),
-      h("span.pill", { class: status.state }, state(status.state)),
+      h("span.pill", { class: status.state }, state(status.state, run.pause ? "paused" : status.state)),
       report &&
         (isFlagged(report) || (report.passed && report.checks.length > 0)) &&
         h("span.pill", { class: toneOf(report) }, state(toneOf(report), report.verdict)),

@@ -66,14 +66,16 @@ function remark(run) {
   if (run.waiting_for) return `waiting for ${run.waiting_for.join(", ")}`;
   if (run.repeated_step != null) return `computing again, at step ${run.repeated_step.toLocaleString("en")}`;
   if (run.cancelled_by) return `by ${run.cancelled_by}, ${moment(run.cancelled_at)}`;
-  if (run.warned || run.stopped_by) return [run.warned, run.stopped_by].filter(Boolean).join("; ");
+  if (run.warned || run.stopped_by) return [run.warned, run.stopped_by, run.is_coupled && "not exact"].filter(Boolean).join("; ");
   const rebuilt = [
+    run.is_coupled && "not exact",
     run.recoveries && count(run.recoveries, "recovery", "recoveries"),
     run.moves && count(run.moves, "move"),
   ];
   return rebuilt.filter(Boolean).join(", ");
 }
 
+const stateOf = (run) => (run.is_paused ? "paused" : run.state);
 const urgency = (run) =>
   STATES.indexOf(run.state) - (isBroken(run) ? 3.5 : isUnjudged(run) ? 3.25 : isEnded(run) ? 0 : progress(run) / 2);
 const numeric = (key, text, width, title) => ({
@@ -103,7 +105,7 @@ const REMARK = {
 
 const PROGRESS = {
   Run: NAME,
-  State: { key: urgency, width: 76, cell: (run) => state(run.state) },
+  State: { key: urgency, width: 76, cell: (run) => state(run.state, stateOf(run)) },
   Saved: {
     key: progress,
     width: 84,
@@ -124,7 +126,7 @@ const PROGRESS = {
 /** Each figure and parameter is a column, named with a colon so that none takes another's place. */
 function resultColumns({ figures, parameters, runs }) {
   const verdict = (run) =>
-    run.is_unchecked ? state("queued", "no checks") : state(toneOf(run), run.verdict ?? run.state);
+    run.is_unchecked ? state("queued", "no checks") : state(toneOf(run), run.verdict ?? stateOf(run));
   const column = (name, index) => {
     const isLong = Object.values(runs).some(({ values }) => values[index]?.length > 9); // as a large whole number is
     const width = isLong ? 170 : Math.min(Math.max(7 * name.length + 16, 72), 220);

@@ -334,7 +334,7 @@ export function signalsTab(signal, id, outline, settings) {
     h("option", { value: "view" }, "Download this view"),
     h("option", { value: "all" }, "Download the run"),
   );
-  const formats = Object.entries({ csv: "CSV", parquet: "Parquet", mf4: "MDF4" });
+  const formats = Object.entries({ csv: "CSV", parquet: "Parquet", mf4: "MDF4", mat: "MAT" });
   const downloads = h(
     "span.line.chips",
     scope,

@@ -18,6 +18,7 @@ _FORM = {
     "required": ["scenario"],
     "properties": {"scenario": _FILES, "file": _FILES, "set": {"type": "array", "items": _TEXT}},
 }
+_JSON: dict[str, Any] = {"application/json": {"schema": {"type": "object"}}}
 _FILE: dict[str, Any] = {"application/octet-stream": {}}
 
 
@@ -53,6 +54,7 @@ def description() -> dict[str, Any]:
             "/v1/status/{id}": {"get": operation("status", routes.StatusQuery, status, _ID)},
             "/v1/report/{id}": {"get": operation("report", routes.ReportQuery, verdict | _FILE, _ID)},
             "/v1/results/{id}": {"get": operation("results", routes.ResultQuery, _FILE, _ID)},
+            "/v1/compare/{id}": {"get": operation("compare", routes.CompareQuery, _JSON, _ID)},
         },
         "components": {
             "schemas": schemas,

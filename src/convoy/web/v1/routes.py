@@ -42,13 +42,24 @@ class ReportQuery(NoQuery):
 class ResultQuery(NoQuery):
     """A run's rows, with the headers Convoy-Rows, Convoy-Digest, Convoy-State and Convoy-Warnings."""
 
-    format: Literal["csv", "parquet", "mf4"] = "csv"
+    format: Literal["csv", "parquet", "mf4", "mat"] = "csv"
     signals: Annotated[str, Meta(description="A name or pattern, or a JSON list of them.")] = "[]"
     start: Annotated[float, Meta(description="In seconds.")] | None = None
     stop: Annotated[float, Meta(description="In seconds.")] | None = None
     every: Annotated[int, Meta(ge=1)] = 1
     partial: Annotated[bool, Meta(description="Gives the saved rows of a run that has not finished.")] = False
     inputs: Annotated[bool, Meta(description="Adds what each connected input was given.")] = False
+    units: Annotated[bool, Meta(description="Ends a CSV file's headings in their units.")] = False
+
+
+class CompareQuery(NoQuery):
+    """What changed since an earlier run: models, interfaces, settings, verdict, figures and signals."""
+
+    before: Annotated[str, Meta(description="A run, or previous for its namesake in the batch before.")] = (
+        "previous"
+    )
+    abs_tol: Annotated[str, Meta(description="A distance that is allowed, as in 0.01 or 5 mV.")] | None = None
+    rel_tol: Annotated[str, Meta(description="And a share of the earlier value, as in 1e-4.")] | None = None
 
 
 class Batch(Struct):

@@ -1,4 +1,13 @@
-"""Saved rows as they are stored and sent to customers: a header, then shuffled cells under zstd."""
+"""Saved rows as they are stored and sent to customers. This format is public: archives hold it.
+
+A block is little-endian: its format (1 byte), first step (8), rows (4) and cells a row (4), and then, under
+Zstandard, bytes of the shape `[8][cells][rows]`. These give each cell a 64-bit code for each row. The change
+`(code >> 1) ^ -(code & 1)` is the first row's bits, and after that their second difference, as wrapping
+integers that start with no slope.
+
+Format 2 adds a last code to each cell, `(F - 1) << 32 | (P - 1)`. The others are then for the block's rows
+0, F, F + P and so on, and the rows between repeat them.
+"""
 
 import struct
 from collections.abc import Sequence

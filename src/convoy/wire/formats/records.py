@@ -25,7 +25,17 @@ class Kind(IntEnum):
     INPUT_SUMS = 23  # by which images are checked, after the rows that they cover; the newest counts
     DRAFT_ROWS = 24  # rows that only one copy has given. Only masters read them: see `master.drafts`
     DRAFT_WARNINGS = 25  # the steps of those rows that warned, before the rows; the newest counts
+    ACCEPTED = 26  # a span of a coupled run, before any real unit takes it: see `master.within.span_log`
+    KEPT = 27  # the states that suppliers keep of it: see `master.copies.keeps`. The newest counts
     INHERITED = 31  # empty. It follows the records that were copied from a run that lost its brokers
+
+
+class Branch(Struct, frozen=True):
+    """The earlier run that a run starts from, and the last row that they have in common."""
+
+    run: str
+    at: float  # seconds
+    step: int
 
 
 class Job(Struct, frozen=True):
@@ -40,12 +50,16 @@ class Job(Struct, frozen=True):
     scouts: bool = True
     shared: dict[str, int] = {}  # the tables whose numbers lie elsewhere: see `shared_tables`
     first_hosts: tuple[str, ...] = ()  # for each group, or for none: see `placement.dealing`
+    second_hosts: tuple[str, ...] = ()  # likewise
     keeps_edition: bool = False  # its plan is of edition 0 only because it repeats a run that had one
     original: Original | None = None  # of a rerun
     bound_units: tuple[str, ...] | None = None  # that must keep their platforms; None for all
     first_platforms: dict[str, str] = {}  # of the units that have got another since
     submitted_by: str = ""  # only as its master has it
     batch_runs: int = 0  # likewise
+    branch: Branch | None = None
+    save_steps: tuple[int, ...] = ()  # at which suppliers keep its state
+    unasked_steps: tuple[int, ...] = ()  # those of them that serve only other runs of its batch
 
     @property
     def is_one_of_many(self) -> bool:

@@ -116,7 +116,7 @@ class Session:
         self._errand = errand
         self._page_bytes = _FIRST_PAGE_BYTES
 
-    def ask(self, request: Any, expected: type[R], doubtful: object = None) -> R:
+    def ask(self, request: Any, expected: type[R], is_suspect: object = None) -> R:
         if isinstance(request, rq.GetRows):
             request = msgspec.structs.replace(request, limit_bytes=self._page_bytes)
         reply = self._line.ask(self._errand, request)

@@ -20,6 +20,10 @@ class Asking(Protocol):
 
 def fetch_job(session: Asking, run: str, has_rows: bool = False) -> Job:
     """With the numbers of all its tables."""
-    job = session.ask(GetJob(run, has_rows), RunJob).job
+    return completed(session, run, session.ask(GetJob(run, has_rows), RunJob).job)
+
+
+def completed(session: Asking, run: str, job: Job) -> Job:
+    """A job as it is stored, with the numbers of its shared tables put in."""
     capabilities.require(job.plan.needs, f"run {run}")
     return _tables.complete(job, lambda number: session.ask(GetTable(run, number), SharedTable).numbers)

@@ -9,7 +9,7 @@ import socket
 import struct
 import sys
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from typing import Any, Protocol
@@ -76,6 +76,8 @@ class Link(WSListener):
         self.on_arriving: Callable[[], None] | None = None  # some bytes of a message have come
         self.on_room: Callable[[], None] | None = None  # called once, when half the budget is free
         self.on_keys: Callable[[Link, AboutKeys], None] | None = None
+        # Takes a parcel's messages up to the first that is for the handler, and gives that or None.
+        self.sift: Callable[[Iterator[Any]], Any] = lambda messages: next(messages, None)
         self._loop = asyncio.get_running_loop()
         self._finished = asyncio.Event()
         self._handler = greeter
@@ -120,6 +122,21 @@ class Link(WSListener):
             self._bulk.add(message)
             self._flush_soon()
 
+    def send_all(self, messages: list[Any], is_bulk: bool = False) -> None:
+        """Queues many small messages, and writes at once."""
+        if self.closed:
+            return
+        if not (self._socket_full or self._prompt.size_bytes or self._bulk.size_bytes):
+            frame = bytearray(1)  # as nearly all steps go this way, it passes the lanes by
+            frame[0] = BULK if is_bulk else PROMPT
+            parcels.encode_into(messages, frame, 1)
+            if len(frame) <= FRAME_LIMIT_BYTES:
+                self.sent_bytes += len(frame)
+                self._transport.send(_BINARY, frame)
+                return
+        (self._bulk if is_bulk else self._prompt).add_all(messages)
+        self.flush()
+
     def spare_keepalives(self) -> None:
         """For a peer that judges us by heartbeats of its own kind, and the link only by its silence limit."""
         self._keepalive_ticks = _PATIENT_TICKS
@@ -142,7 +159,7 @@ class Link(WSListener):
 
     @property
     def is_full(self) -> bool:
-        return self.backlog_bytes > BUDGET_BYTES
+        return self._prompt.size_bytes + self._bulk.size_bytes > BUDGET_BYTES
 
     def flush(self) -> None:
         """Writes now what would be written at the end of this pass of the loop."""
@@ -227,9 +244,9 @@ class Link(WSListener):
         except (ValueError, RecursionError, msgspec.MsgspecError, Refused) as error:
             self._reject(f"malformed frame: {str(error)[:200]!r}")
             return
-        received, self.parcel_messages = self._handler.received, len(messages)
+        received, self.parcel_messages, rest = self._handler.received, len(messages), iter(messages)
         try:
-            for message in messages:
+            while (message := self.sift(rest)) is not None:
                 received(self, message)
                 if self.closed:
                     return

@@ -190,7 +190,7 @@ def _explain(error: Exception) -> ConvoyError:
         if response.status == HTTPStatus.UPGRADE_REQUIRED and theirs:
             return Denied(
                 f"it speaks protocol {theirs[:9]} and this program speaks {PROTOCOL}; "
-                "install Convoy 0.6.0 or later on both"
+                "install the same release of Convoy on both"
             )
         return Unavailable(
             f"the WebSocket was refused with HTTP {response.status.value}; a proxy must allow WebSockets, "
@@ -213,6 +213,7 @@ async def dial(
     message_type: Any,
     route: Route = _DEFAULT_ROUTE,
     origin: Callable[[], bytes] = bytes,
+    own_tag: str = "",
 ) -> Link:
     """Makes one connection to the broker `name` (None: any), and returns after `handler.connected`.
 
@@ -220,7 +221,7 @@ async def dial(
     """
 
     def prove(statement: bytes) -> Proof:
-        return Proof(credentials.certificate.der, credentials.sign(statement), origin(), OURS)
+        return Proof(credentials.certificate.der, credentials.sign(statement), origin(), OURS, own_tag)
 
     def establish(link: Link, broker: Identity, verdict: Welcome | Enrolled) -> None:
         if isinstance(verdict, Welcome):
@@ -266,8 +267,9 @@ class Dialer:
         message_type: Any,
         route: Route = _DEFAULT_ROUTE,
         origin: Callable[[], bytes] = bytes,
+        own_tag: str = "",
     ) -> None:
-        """A broker gives `origin` for its Proof."""
+        """A broker gives `origin` for its Proof, and the host of a customer's own models `own_tag`."""
         self.name = name
         self.address = address
         self.link: Link | None = None  # set just after `handler.connected`
@@ -275,8 +277,9 @@ class Dialer:
         self.other_ways: list[tuple[str, Route]] = []  # to try in turn while its address does not answer
         self._route = route
         self._dial = partial(
-            dial, name, credentials=credentials, handler=handler, message_type=message_type, origin=origin
-        )
+            dial, name, credentials=credentials, handler=handler, message_type=message_type, origin=origin,
+            own_tag=own_tag,
+        )  # fmt: skip
         self._backoff_s = _FIRST_BACKOFF_S
         self._task: asyncio.Task[None] | None = None
 

@@ -24,8 +24,9 @@ PROMPT, BULK, MORE, KEEPALIVE, KEYS = 0, 1, 2, 4, 5  # MORE is added to a lane
 
 _HEADER = bytes(6)  # room for the kind, MessagePack's mark of a long array, and its length
 _ARRAY = 0xDD
+_AT_ONCE = 256
 _pack_header = struct.Struct(">BBI").pack_into
-_encode_into = msgspec.msgpack.Encoder().encode_into
+encode_into = msgspec.msgpack.Encoder().encode_into
 
 
 @cache
@@ -75,13 +76,24 @@ class Lane:
         filling = self.filling
         size_bytes = len(filling)
         try:
-            _encode_into(message, filling, -1)
+            encode_into(message, filling, -1)
         except BaseException:
             del filling[size_bytes:]
             raise
-        self.count += 1
-        self.size_bytes += len(filling) - size_bytes
-        if len(filling) > PIECE_BYTES:
+        self._note_added(1, size_bytes)
+
+    def add_all(self, messages: list[Any]) -> None:
+        """For many messages of at most PIECE_BYTES each. They are encoded as arrays, whose heads are cut."""
+        for at in range(0, len(messages), _AT_ONCE):
+            filling, size_bytes, some = self.filling, len(self.filling), messages[at : at + _AT_ONCE]
+            encode_into(some, filling, -1)
+            del filling[size_bytes : size_bytes + (1 if len(some) < 16 else 3)]
+            self._note_added(len(some), size_bytes)
+
+    def _note_added(self, count: int, earlier_bytes: int) -> None:
+        self.count += count
+        self.size_bytes += len(self.filling) - earlier_bytes
+        if len(self.filling) > PIECE_BYTES:
             self.seal()
 
     def seal(self) -> None:

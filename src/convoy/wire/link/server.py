@@ -53,6 +53,7 @@ from convoy.wire.trust.identity import (
     from_point,
     key_sha256,
 )
+from convoy.wire.trust.own_hosts import host_of
 from convoy.wire.trust.revocation import Holder, Revocation
 
 log = logging.getLogger(__name__)
@@ -178,6 +179,8 @@ class Server:
         self.renewer.check(certificate)
         if peer.role == "broker" and proof.origin:
             self.on_origin(peer.name, proof.origin)
+        if proof.own_tag:
+            peer = host_of(peer, proof.own_tag)
         accepted = self._accept(peer)
         if accepted is None:
             raise Denied(f"{peer} is not allowed to connect")

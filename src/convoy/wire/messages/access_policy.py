@@ -33,6 +33,7 @@ class Terms(Struct, frozen=True, omit_defaults=True):
     scouts: bool = False
     values: Names = ()  # the parameters whose start values customers see
     model_exchange: bool = True  # of a model that has a solver of its own too
+    locals: Names = ()  # full names, never patterns
 
     def published(self, parameters: Sequence[Variable]) -> list[Variable]:
         """By default only the top level: exporters list every inner component's parameters.
@@ -61,6 +62,7 @@ class Terms(Struct, frozen=True, omit_defaults=True):
             has_parameters = set(self.parameters) <= set(other.parameters or ())
         return (
             has_parameters
+            and set(self.locals) <= set(other.locals)
             and all("*" in theirs or set(own) <= set(theirs) for own, theirs in lists)
             and all(most is None or (own is not None and own <= most) for own, most in counts)
             and self.scouts <= other.scouts
@@ -109,6 +111,7 @@ class Statement(Struct, frozen=True):
     reopened: dict[str, Position] = {}  # by build: the newest closings that it knew of, at `reopen`
     released: dict[str, Position] = {}  # only up to 0.6.0: see `broker.directory.overridden`
     losses: Number | None = None  # None before protocol 7. Its value means nothing any more
+    brought: tuple[Shared, ...] = ()  # its supplier's closings, as it heard them in the cluster that it left
 
     @property
     def of_models(self) -> dict[str, Terms]:
@@ -173,7 +176,7 @@ def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
             else structs.replace(variable, guarded=True)
         )
 
-    values = [matcher(each.values) for each in terms]
+    values, inner = [matcher(each.values) for each in terms], [set(each.locals) for each in terms]
 
     def veil(variable: Variable) -> Variable:
         if variable.start is None or all(each(variable.name) for each in values):
@@ -186,6 +189,7 @@ def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:
         inputs=left(map(guard, interface.inputs)),
         parameters=left(veil(guard(each)) for each in parameters),
         outputs=left(map(veil, interface.outputs)),
+        locals=tuple(v for v in interface.locals if all(v.name in names for names in inner)),
         scouts=interface.scouts and all(each.scouts for each in terms),
         scouts_problem=interface.scouts_problem if all(each.scouts for each in terms) else None,
         model_exchange=interface.model_exchange

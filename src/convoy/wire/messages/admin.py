@@ -71,7 +71,8 @@ class Archives(Reply):
     places: list[dict[str, str]]  # as in broker.toml, but without keys
     batches: list[str]  # all that there have been
     tombstones: list[str]  # what is deleted or expired
-    keep_marks: list[str]  # one for each time that a `keep` began or ended
+    keep_marks: list[str]  # of each change of a `keep` or of the retention, and of each expiry
+    recovered: tuple[str, ...] = ()  # of `batches`: those that came from another cluster
 
 
 class SetShare(Change):

@@ -53,6 +53,7 @@ class Offered(Struct):
     limits: Limits = Limits()  # from which `seats` and `shared_seats` follow
     is_contained: bool = False  # it keeps to its own memory and folders
     reaches_out: bool = False  # it has a server, the host's network or a shared path
+    keeps_pure_states: bool = False  # so a later run can go on from a step with no replay
     sent_ahead: bool = False  # `interface` only names the build. The whole is the last that this link carried
 
 
@@ -90,6 +91,7 @@ class Offer(Message):
     # Opaque ids. A supplier's hosts that have one in common may share a machine or a scratch disk.
     surroundings: Annotated[tuple[Annotated[str, Meta(max_length=64)], ...], Meta(max_length=4)] = ()
     looks: bool = False  # its models come from a folder, so it answers a `Look`
+    shares_vault: bool = False  # its supplier's other hosts can restore its snapshots
 
 
 class Look(Message):
@@ -126,35 +128,17 @@ class Load(Message):
     reserved_bytes: Count = 0
     busy_cores: Amount = 0.0
     wanted_cores: Amount = 0.0  # what it would use if it had cores enough
-    slowdown: Amount = 1.0  # how many times more CPU time the same work takes than it did at best
+    slowdown: Amount = 1.0  # if its processor is throttled: its work takes so many times the CPU time
     lag_s: Amount = 0.0  # how much longer a worker takes to answer than it would on this host at its best
     units: Count = 0
     draining: bool = False
     step_cpu_s: Amount = 0.0
     scout_cpu_s: Amount = 0.0
-    steady_cores: Amount = 0.0  # what its groups want at their runs' pace, without replays
     disk_failed: bool = False  # it is draining because its audit log cannot be written
-    steps_per_s: Amount = 0.0  # the median of its groups that step
     stuck: Annotated[dict[str, Stuck], Meta(max_length=MOST_STUCK)] = {}  # by copy
     overtakes: bool = False  # earlier messages were waiting for the link
     seated: Annotated[dict[str, Count], Meta(max_length=20_000)] = {}  # the instances of models with seats
     rest_s: RestSeconds = 0.0  # as in the last Pulse. If not 0, it speaks only when asked, or when it drains
-
-
-class Taker(Struct, array_like=True, frozen=True):
-    """An emptier host that could take some groups."""
-
-    name: str
-    cores: float
-    share: float  # of those, that its groups want
-
-
-class Level(Struct, array_like=True):
-    """For a host above its supplier's mean load: that mean, and the emptier hosts that it may fill."""
-
-    mean_share: float
-    own_share: float  # at the same time
-    takers: list[Taker]
 
 
 class Pulse(Message):
@@ -162,9 +146,7 @@ class Pulse(Message):
 
     sent_s: float
     heir_cores: Amount = 0.0  # of the supplier's other hosts, which would take this one's groups
-    level: Level | None = None
     unfaithful: Builds = []
-    usual_steps_per_s: Amount = 0.0  # the median of the supplier's hosts
     unlike_scouts: Builds = []
     lost_scouts: Builds = []
     rest_s: RestSeconds = 0.0  # if not 0, no run here needs the supplier, and the next may be so far off

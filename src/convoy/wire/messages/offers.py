@@ -47,7 +47,10 @@ def weigh(interface: Interface) -> int:
     limits.require(size_bytes, MAX_INTERFACE_BYTES, "bytes of published names and start values", _ADVICE)
     naming = len(interface.name) + len(interface.sha256) + len(interface.platform)
     limits.require(naming, MAX_NAMING_CHARACTERS, "characters of name, hash and platform")
-    for others in (interface.outputs, interface.parameters):  # an output's start value is a parameter
+    for others in (
+        interface.outputs + interface.locals,
+        interface.parameters,
+    ):  # an output's start value is a parameter
         variables = (*interface.inputs, *others)
         if len({each.name for each in variables}) < len(variables) or not all(map(_is_sound, variables)):
             raise Malformed(f"the variables of {quoted(interface.name)} are malformed")
@@ -106,7 +109,7 @@ class Kept(Offered, kw_only=True):
 
 def kept(interface: Interface) -> tuple[Interface, bytes]:
     """The interface and the outputs of a `Kept`."""
-    bare = msgspec.structs.replace(interface, inputs=(), outputs=(), parameters=(), customers=())
+    bare = msgspec.structs.replace(interface, inputs=(), outputs=(), parameters=(), locals=(), customers=())
     bare = msgspec.structs.replace(bare, description="", version="", fmi_version="", scouts_problem=None)
     return bare, msgspec.msgpack.encode(_outputs(interface))
 

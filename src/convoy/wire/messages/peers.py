@@ -54,6 +54,9 @@ class Beat(Part):
     archive_reach: tuple[int, int, bool] = (0, 0, True)  # see `Stores.reach`
     directory_master: str | None = None
     heard_counts: dict[str, int] = {}  # of each supplier's hosts
+    commit_s: float = 0.0  # the longest of its latest commits, roughly
+    heard_brokers: int = 0
+    lacks_memory: bool = False  # for a run under way
 
 
 class BriefBeat(Part):
@@ -125,11 +128,15 @@ class ReadEnded(Part):
     first_index: int
 
 
+LAST_SPAN = 1 << 40
+"""The place of a coupled run's last ACCEPTED record. If a step failed, only that has its banded inputs."""
+
+
 class ReadExchange(Part):
     """Of a run with rows. Answer: a record's data, which is empty if the run has no exchange; or None."""
 
     run: str
-    place: int  # 0 for the EXCHANGE record, or else one more than an EXCHANGE_PART's mark
+    place: int  # 0 for the EXCHANGE record, LAST_SPAN, or else one more than an EXCHANGE_PART's mark
 
 
 class ReadInputs(Part):
@@ -231,6 +238,13 @@ class Delay(Struct, array_like=True):
     usual_s: float
 
 
+class AwaitEnds(Part):
+    """Answer: whether all these runs have ended there, as soon as they have or the time is up."""
+
+    runs: list[str]
+    wait_s: float
+
+
 class Glance(Part):
     """Answer: an `admitter.Sight` of these runs, and of all that the broker leads."""
 
@@ -265,6 +279,7 @@ Question = (
     | TakeVouching
     | Rebuild
     | Glance
+    | AwaitEnds
     | ReadStopwatch
     | Store
     | Propose

@@ -22,11 +22,11 @@ from convoy.wire.trust.tokens import LABEL_CHARACTERS, Scope, Token
 
 MAX_PAGE_BYTES = 8 << 20
 PAGE_RUNS = 5000  # the most statuses in one reply
+AWAITED_RUNS = 64
 MAX_DIGEST_BYTES = 32 << 20  # of the rows in one digest
 MAX_JUDGED_RUNS = 50  # in one request
 MAX_RECALLED_RUNS = 500
 MAX_OPEN_REQUESTS = 64  # on one connection
-PILOT_KEY = "convoy-pilot:"  # begins the keys of the batches of `tune`, for which "last" never stands
 
 
 class Request(Struct, tag=True, kw_only=True):
@@ -34,6 +34,7 @@ class Request(Struct, tag=True, kw_only=True):
 
     id: int = 0  # chosen by the client
     needs: Needs = ()  # the session fills it in
+    has_choice: bool = False  # the client can ask another broker, and asks this one again if that fails
 
 
 class Reply(Struct, tag=True, kw_only=True):
@@ -161,6 +162,7 @@ class GetStatus(Request):
     rest_of: Literal["status", "cancel"] | None = None  # the targets are the `rest` of the reply to that
     summary: bool = False  # of a large batch, only count the runs that wait or have ended: see `Unlisted`
     named: str | None = None  # in place of targets: the reply need only have the newest runs of this name
+    wait_s: float = 0.0  # it may first wait so long for all of a few runs to end: up to AWAITED_RUNS
 
 
 class Unlisted(Struct):
@@ -199,7 +201,6 @@ class GetBatches(Request):
     """Reply: Batches."""
 
     deleted: bool = False  # also list those that are
-    pilots: bool = True  # also list those of `tune`
 
 
 class Act(Struct, frozen=True):

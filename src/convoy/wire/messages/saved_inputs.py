@@ -1,7 +1,5 @@
 """How a supplier gets back what one of its groups was given, for `convoy host replay`."""
 
-from typing import ClassVar
-
 from convoy.scenario.model.plan import GroupSpec
 from convoy.wire.messages.hosting import Count, Message
 
@@ -17,7 +15,6 @@ class AskInputs(Message):
 class SavedInputs(Message):
     """A page of them, or a `problem`. One with no steps is the last."""
 
-    bulk: ClassVar[bool] = True
     question: AskInputs
     problem: str = ""
     count: Count = 0

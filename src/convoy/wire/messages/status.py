@@ -4,6 +4,9 @@ from typing import Literal
 
 from msgspec import Struct
 
+from convoy.scenario.model.within import Within
+from convoy.wire.formats.records import Branch
+
 State = Literal["queued", "running", "stalled", "finished", "failed", "cancelled"]
 ENDED: frozenset[State] = frozenset({"finished", "failed", "cancelled"})
 THE_ARCHIVE = "the archive"  # in `waiting_for`
@@ -93,6 +96,19 @@ class LoopStatus(Struct):
     steps_per_round: float = 0.0  # on the whole, with scouts or without. No wait for CPU is in it.
 
 
+class KeptState(Struct, frozen=True):
+    """A copy's state that its host has sent to its supplier's vault. That may have dropped it since."""
+
+    step: int
+    group: int
+    line: int
+    copy: str
+    host: str
+    is_pure: bool
+    kept_at: float  # Unix time
+    is_asked_for: bool  # by `save_at`
+
+
 class RunStatus(Struct):
     """How far a run has got, and what has happened to it."""
 
@@ -130,6 +146,10 @@ class RunStatus(Struct):
     stopped_by: str | None = None  # of a finished run, the stop or the unit that ended it
     warnings: dict[str, Warnings] = {}  # of the units that have any
     paused_s: float = 0.0  # since its start: paused, or queued again for places
+    on_one_host: list[str] = []  # of an ended run: units whose supplier's other hosts could not check them
+    coupling: Within | None = None  # if its inputs have bands, so that it is not exact
+    start_from: Branch | None = None
+    kept: list[KeptState] = []
 
     def __post_init__(self) -> None:
         if self.computed_step is None:  # as in the end records of earlier releases

@@ -10,11 +10,12 @@ from itertools import zip_longest
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, structs
-from xxhash import xxh3_64_intdigest, xxh3_128_digest
+from xxhash import xxh3_128_digest
 
 from convoy.scenario.model import limits
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care, Gaps
+from convoy.wire.formats.trails import Trail
 from convoy.wire.formats.warned_steps import Warned
 from convoy.wire.messages.hosting import (
     Amount,
@@ -43,11 +44,6 @@ SNAPSHOT_MARGIN_STEPS = 64
 """So many saved steps are replayed after a snapshot at least, so that a wrongly restored state shows."""
 
 
-def digest(first_step: int, inputs: bytes) -> int:
-    """Names the input rows that a block of steps consumed."""
-    return xxh3_64_intdigest(inputs, first_step)
-
-
 def fingerprint(rows: bytes) -> bytes:
     """Stands for output rows that the master has already."""
     return xxh3_128_digest(rows)
@@ -72,6 +68,18 @@ class Beginning(Struct, array_like=True):
     warned: tuple[int, ...] = ()  # as in the Reading of that row
     may_use_runner: bool = False  # 0.5.0 had none, and its runs go on from the snapshots that it took
     readings: bytes = b""  # see `readings_sum`. Before 0.7.0 there was none
+
+
+class FromKept(Struct, array_like=True):
+    """A state that a copy of the same customer's has kept, perhaps in another run."""
+
+    copy: str
+    step: Count
+    is_asked_for: bool
+    patience_s: Annotated[float, Meta(ge=0, le=600)]  # for so long it may still be on its way to the vault
+
+
+_Steps = Annotated[tuple[Count, ...], Meta(max_length=2 * limits.SAVES)]
 
 
 class ForCopy(Message):
@@ -111,15 +119,18 @@ class Start(ForCopy):
     snapshots: bool  # whether it may take and restore them
     beginning: Beginning | None = None
     snapshot_step: int = 0  # the latest step whose snapshot may be restored
-    held_step: int = 0  # the master holds the group's rows up to here, so the copy is catching up until then
+    held_step: int = 0  # its run waits for it to catch up to here, and the master holds those rows
     second_chance: bool = False  # if it gets no snapshot, it may answer with Lost once the vault has one
-    cores: Amount = 0.0  # that the group's other copy wants
-    moving: bool = False  # that one is at work, so no run waits for this one to catch up
+    moving: bool = False  # that one is at work, or its run has only just begun, so this is no recovery
     care: Care = Care()  # of a new run's copy
     is_open: bool = False  # an earlier copy has shown that no runner can contain it
     input_sum: InputSum | None = None  # the log's, at or after `snapshot_step`. No image is restored without
     line: Count = 0  # it restores and takes only the snapshots of this line
     needs_origin: bool = True  # as in the group's last Outlook
+    save_steps: _Steps = ()  # as in a Job, and so are the...
+    unasked_steps: _Steps = ()
+    source: FromKept | None = None  # to restore, if its line has no later snapshot
+    host: str = ""  # its name in the trails of the copy's snapshots
 
 
 class StartPart(ForCopy):
@@ -206,6 +217,10 @@ class Guess(ForCopy):
     expected: bytes = b""  # with echoes: its own signals as the master expects them, as changes
     share: float = 1.0  # of the steps, which the host can afford; its agent sets this
     number: int = 0  # its answer repeats it, as one to an earlier guess may still be on its way
+    patience_s: Amount = (
+        0.0  # a late scout may finish its step within this; its agent cuts it to the hang limit
+    )
+    gives_way: bool = False  # with a layout: from now on, its scouts take only cores that nothing else wants
 
 
 class Detach(ForCopy):
@@ -275,6 +290,7 @@ class Attached(ForCopy):
     warned: Annotated[tuple[int, ...], Meta(max_length=limits.UNITS)] | None = None  # as it began, if it did
     grants: tuple[int, ...] = ()  # a digest for each path, server and network that a unit may reach
     needs: tuple[tuple[int, ...], ...] = ()  # with one grant from each, another copy reaches as much
+    trail: Trail = ()  # of the snapshot that it has restored
 
 
 class Outputs(ForCopy):
@@ -292,6 +308,13 @@ class Outputs(ForCopy):
     is_pure: bool = False  # nothing but its inputs has reached it, since step 0
 
 
+class Kept(ForCopy):
+    """Its state at one of its `save_steps` goes to the vault. That step's row follows."""
+
+    step: int
+    is_pure: bool
+
+
 class Scouted(ForCopy):
     """A scout's signals for the unproven steps of a Guess. There are fewer if it stopped on the way."""
 
@@ -304,7 +327,9 @@ class Scouted(ForCopy):
     consumed: bytes = b""  # with echoes: its input rows as it made them, as changes
     held_s: Amount = 0.0  # from the Guess's arrival to this answer; its agent sets this
     steps: Count = 0  # that it took: none for rows that it kept, and two where it probed
-    failed: bool = False  # a model failed, crashed or hung in the next step
+    # True: a model failed or crashed in the next step. "hung": that step outlasted the Guess's patience.
+    # "lost": the scout was ended there for any other reason.
+    failed: bool | Literal["lost", "hung"] = False
     number: int = 0  # of the Guess
 
 
@@ -339,12 +364,10 @@ class Lost(ForCopy):
 
 
 class Outlook(ForCopy):
-    """How long rebuilding this copy would take now, and the CPU that it wants."""
+    """How long rebuilding this copy would take now."""
 
     recovery_s: Amount
-    cores: Amount
     crowded_s: Amount = 0.0  # how much longer, if all its host's copies were rebuilt at once
-    move_to: Remark | None = None  # its host asks to be rid of it, and names one that has room
     move_s: Amount = 0.0  # how long a copy from step 0 would take to catch up
     needs_origin: bool = True  # initialising a new copy takes less than fetching what that would give it
 
@@ -378,5 +401,7 @@ ToHost = (
     | OfferHeard
     | Look
 )
-FromCopy = Reserved | Declined | Reading | Resumed | Attached | Outputs | Scouted | Failed | Lost | Outlook
+FromCopy = (
+    Reserved | Declined | Reading | Resumed | Attached | Outputs | Scouted | Failed | Lost | Outlook | Kept
+)
 FromHost = Offer | Interfaces | Looked | Load | Receipts | Ledger | Strays | Leave | AskInputs | FromCopy

@@ -4,7 +4,8 @@ from typing import Any
 
 from msgspec import Struct, field
 
-from convoy.scenario.model.rules import Rules
+from convoy.scenario.model.rules import Rules, Take
+from convoy.scenario.resolve.checks import Display
 from convoy.scenario.resolve.implied_units import Implied
 from convoy.scenario.resolve.settings import Basis
 
@@ -31,7 +32,7 @@ class Plot(Struct):
     high: list[float]
 
 
-class CheckResult(Struct, omit_defaults=True):
+class CheckResult(Struct, omit_defaults=True, gc=False):
     """Values are in the signal's own unit."""
 
     name: str
@@ -44,14 +45,17 @@ class CheckResult(Struct, omit_defaults=True):
     min: int | float | None
     max: int | float | None
     plot: Plot | None = None
+    display: Display | None = None  # if its limits were written in another unit
+    take: Take | None = None  # if it is a figure's limit. Its steps are then the last that the figure covers
 
 
-class FigureResult(Struct):
+class FigureResult(Struct, omit_defaults=True, gc=False):
     """One figure's value."""
 
     name: str
     value: int | float | None  # None: it has no row, or never crosses
     unit: str | None
+    limit: CheckResult | None = None  # as if no more rows were to come. A report has it among its checks
 
 
 class Judgement(Struct):

@@ -4,6 +4,7 @@
  * the base's last row. Each column begins with the number of rows from its first change on. Those follow in runs.
  * Changes are smooth in time, so a run holds their differences of whichever order takes fewest bits, with the sign
  * in the lowest bit. It has that order, a width, how much wider each value is, in unary, and then the values' bits.
+ * If all of a run's changes end in a byte of zeros or more, it begins with SHIFTED and their number, and leaves them out.
  * A column that has a Beat holds only the first row that changed, and the beat's.
  */
 #include "beat.h"
@@ -12,7 +13,7 @@
 enum { RUN = 32, ORDER_BITS = 3, MOST_ORDER = 7, WIDTH_BITS = 6, LEAST_HELD_ROWS = 4 };
 enum { ROOM = 40, SAMPLE_GAP = 3 }; /* the former holds a run and the values before it */
 enum { MOST_UNARY = 8, UNARIES = MOST_BITS / (MOST_UNARY + 1) }; /* a value that is so much wider is sent as a number */
-enum { WIDEST = MOST_BITS - (MOST_UNARY - 2), ALL_ZERO = 63 };   /* widths */
+enum { WIDEST = MOST_BITS - (MOST_UNARY - 2), SHIFTED = 62, ALL_ZERO = 63 }; /* widths */
 
 typedef struct { const char *rows; Size count, cells; } Base;
 
@@ -82,8 +83,15 @@ static inline int widths_of(const Cell *values, int count) {
 static inline int bits_of(int width, int wider) { return width + wider - (wider + MOST_UNARY - 1u) / MOST_UNARY; }
 
 static inline void pack_run(Writer *writer, const Run *run) {
-    Cell room[2][ROOM + 1], any = 0;
+    Cell room[2][ROOM + 1], any = 0, all = 0;
     const Cell *best = run->changes;
+    for (int i = 0; i < run->known + run->count; i++) all |= best[i];
+    if (all && !(all & 0xff)) {
+        int shift = __builtin_ctzll(all);
+        put_bits(writer, (shift << WIDTH_BITS | SHIFTED) << ORDER_BITS, 2 * WIDTH_BITS + ORDER_BITS);
+        for (int i = 0; i <= ROOM; i++) room[1][i] = (int64_t)best[i] >> shift;
+        best = room[1];
+    }
     int order = 0, count = run->count, least = widths_of(best + run->known, count);
     for (; least && order < MOST_ORDER; best = room[order++ % 2]) {
         take_differences(best, room[order % 2], order + 1);
@@ -114,6 +122,8 @@ static inline void pack_run(Writer *writer, const Run *run) {
 static inline void unpack_run(Reader *reader, Run *run) {
     Reader from = *reader;
     int order = take_bits(&from, ORDER_BITS), width = take_bits(&from, WIDTH_BITS), end = run->known + run->count;
+    int shift = width == SHIFTED ? take_bits(&from, WIDTH_BITS) : 0;
+    if (width == SHIFTED) order = take_bits(&from, ORDER_BITS), width = take_bits(&from, WIDTH_BITS);
     int count = width > WIDEST ? 0 : run->count, widers[RUN];
     Cell *values = run->changes, *fresh = values + run->known;
     for (int each = 1; each <= order; each++)
@@ -129,7 +139,7 @@ static inline void unpack_run(Reader *reader, Run *run) {
     for (int i = 0; i < count; i++) {
         int size = bits_of(width, widers[i]);
         Cell code = widers[i] >= MOST_UNARY ? take_number(&from) : take_bits(&from, size) | (Cell)(width + widers[i] - size) << size;
-        fresh[i] = (code >> 1) ^ -(code & 1);
+        fresh[i] = ((code >> 1) ^ -(code & 1)) << shift;
     }
     *reader = from;
     for (order = Py_MIN(order, end); order > 0; order--) {
@@ -139,13 +149,15 @@ static inline void unpack_run(Reader *reader, Run *run) {
 }
 
 static FOR_EACH_PROCESSOR PyObject *pack(const char *rows, Size count, Base base) {
-    Size cells = base.cells, most_bits = (count + 3) * (MOST_UNARY + NUMBER_BITS + WIDTH_BITS + ORDER_BITS);
+    Size cells = base.cells, most_bits = (count + 3) * (MOST_UNARY + NUMBER_BITS + 3 * WIDTH_BITS + 2 * ORDER_BITS);
     PyObject *packed = PyBytes_FromStringAndSize(NULL, cells * most_bits / 8 + 2 * sizeof(Cell));
     if (!packed) return NULL;
     Writer to = {PyBytes_AS_STRING(packed)};
     Run run = {0};
+    Size same = 0, row_bytes = cells * sizeof(Cell); /* a coupled run's guess begins with thousands of such rows */
+    while (same < Py_MIN(count, base.count) && !memcmp(rows + same * row_bytes, base.rows + same * row_bytes, row_bytes)) same++;
     for (Size cell = 0; cell < cells; cell++) {
-        Size row = 0;
+        Size row = same;
         while (row < count && !change_at(rows, base, row, cell)) row++;
         put_number(&to, count - row);
         if (row == count) continue;
@@ -164,10 +176,12 @@ static FOR_EACH_PROCESSOR PyObject *pack(const char *rows, Size count, Base base
 
 static FOR_EACH_PROCESSOR bool unpack(Reader from, Cell *rows, Size count, Base base) {
     Run run = {0};
+    Size copied = Py_MIN(count, base.count);
+    if (copied) memcpy(rows, base.rows, copied * base.cells * sizeof(Cell));
     for (Size cell = 0, cells = base.cells; cell < cells && from.at <= 8 * from.size; cell++) {
         Cell changed = take_number(&from);
         if (changed > (Cell)count) return false;
-        Size row = 0;
+        Size row = Py_MIN(copied, count - (Size)changed);
         for (; row < count - (Size)changed; row++) rows[row * cells + cell] = base_cell(base, row, cell);
         Beat beat = {0, 1};
         if (changed && take_bits(&from, 1)) {
@@ -195,8 +209,9 @@ PyObject *pack_changes(PyObject *module, PyObject *args) {
     Py_buffer rows, base;
     if (!PyArg_ParseTuple(args, "ny*y*n", &cells, &rows, &base, &skip)) return NULL;
     Size count = cells > 0 && cells < MAX_CELLS ? rows.len / (cells * (Size)sizeof(Cell)) : -1;
-    PyObject *packed = holds(&rows, count, cells) ? pack(rows.buf, count, base_of(&base, cells, skip))
-                                                  : refuse(NULL, "the block has the wrong size");
+    PyObject *packed = !cells && !rows.len           ? PyBytes_FromString("") /* of a group that has no inputs */
+                       : holds(&rows, count, cells) ? pack(rows.buf, count, base_of(&base, cells, skip))
+                                                    : refuse(NULL, "the block has the wrong size");
     PyBuffer_Release(&rows), PyBuffer_Release(&base);
     return packed;
 }
@@ -205,9 +220,9 @@ PyObject *unpack_changes(PyObject *module, PyObject *args) {
     Size cells, count, skip;
     Py_buffer packed, base;
     if (!PyArg_ParseTuple(args, "nny*y*n", &cells, &count, &packed, &base, &skip)) return NULL;
-    int fits = cells > 0 && cells < MAX_CELLS && is_range(0, count) && count * cells <= MOST_WINDOW_CELLS;
+    int fits = (cells > 0 || (!cells && !packed.len)) && cells < MAX_CELLS && is_range(0, count) && count * cells <= MOST_WINDOW_CELLS;
     PyObject *rows = fits ? PyBytes_FromStringAndSize(NULL, count * cells * sizeof(Cell)) : refuse(NULL, "no such rows");
-    if (rows && !unpack((Reader){packed.buf, packed.len}, (Cell *)PyBytes_AS_STRING(rows), count, base_of(&base, cells, skip))) {
+    if (rows && cells && !unpack((Reader){packed.buf, packed.len}, (Cell *)PyBytes_AS_STRING(rows), count, base_of(&base, cells, skip))) {
         Py_CLEAR(rows);
         refuse(NULL, "the changes are damaged");
     }

@@ -26,10 +26,18 @@ static inline double widened(const Conversion *conversion, uint64_t cell) {
     return conversion->form == SINGLE_FORM ? (double)(FloatCell){cell}.narrow : (double)(int64_t)cell;
 }
 
-/* The build forbids fusing a product and a sum. Adding 0 turns -0 into 0, so that equal inputs have equal bits. */
-static inline double converted(const Conversion *conversion, double value) {
-    if (conversion->scales) value = conversion->factor * value + conversion->offset;
+/* The build forbids fusing a product and a sum. */
+static inline double scaled(const Conversion *conversion, double value) {
+    return conversion->scales ? conversion->factor * value + conversion->offset : value;
+}
+
+/* Adding 0 turns -0 into 0, so that equal inputs have equal bits. */
+static inline double to_resolution(const Conversion *conversion, double value) {
     return conversion->resolution ? rint(value / conversion->resolution) * conversion->resolution + 0.0 : value;
+}
+
+static inline double converted(const Conversion *conversion, double value) {
+    return to_resolution(conversion, scaled(conversion, value));
 }
 
 static inline uint64_t narrowed(const Conversion *conversion, double value) {

@@ -1,21 +1,9 @@
 /* Rows in memory: a sliding buffer for each producer, the gathering of input rows from several such
  * buffers, and the byte shuffle that lets saved rows compress. ../_native.pyi documents each call. */
 #include "beat.h"
+#include "digest.h"
 
 #include <structmember.h>
-
-/* Makes room up to `end`. Moving to memory twice the size of what is kept costs O(1) a row. */
-static int make_room(Rows *rows, Size end) {
-    if (end - rows->base <= rows->capacity) return 0;
-    Size capacity = 2 * (end - rows->first) + 16;
-    Cell *memory = PyMem_RawMalloc(capacity * rows->cells * sizeof(Cell));
-    if (!memory) return PyErr_NoMemory(), -1;
-    if (rows->end > rows->first)
-        memcpy(memory, row_at(rows, rows->first), (rows->end - rows->first) * rows->cells * sizeof(Cell));
-    PyMem_RawFree(rows->memory);
-    rows->memory = memory, rows->capacity = capacity, rows->base = rows->first;
-    return 0;
-}
 
 static PyObject *rows_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     Size cells, first;
@@ -40,7 +28,7 @@ static PyObject *rows_put(Rows *rows, PyObject *args) {
         return refuse(&view, "the block has the wrong size");
     if (skip < count) {
         if (first + skip < rows->first || first + skip > rows->end) return refuse(&view, "the block leaves a gap");
-        if (make_room(rows, first + count)) return PyBuffer_Release(&view), NULL;
+        if (reach_to(rows, first + count)) return PyBuffer_Release(&view), NULL;
         const char *from = (const char *)view.buf + (skip * stride + offset) * sizeof(Cell);
         if (stride == rows->cells)
             memcpy(row_at(rows, first + skip), from, (count - skip) * stride * sizeof(Cell));
@@ -66,7 +54,7 @@ static PyObject *visit_cells(Rows *rows, PyObject *args, int writes) {
     if (!is_range(first, count) || size < count * stride * (Size)sizeof(Cell) || first < rows->first ||
         (writes ? first : first + count) > rows->end)
         return refuse(NULL, "those rows are not held");
-    if (writes && make_room(rows, first + count)) return NULL;
+    if (writes && reach_to(rows, first + count)) return NULL;
     for (Size row = 0; row < count; row++, block += stride) {
         Cell *own = row_at(rows, first + row);
         for (Size i = 0; i < width; i++)
@@ -276,7 +264,19 @@ static PyObject *reshuffle(PyObject *args, int forward) {
 static PyObject *shuffle(PyObject *module, PyObject *args) { return reshuffle(args, 1); }
 static PyObject *unshuffle(PyObject *module, PyObject *args) { return reshuffle(args, 0); }
 
+static PyObject *digest(PyObject *module, PyObject *args) {
+    Size first, count;
+    Py_buffer view;
+    if (!PyArg_ParseTuple(args, "nny*", &first, &count, &view)) return NULL;
+    Size cells = count > 0 ? view.len / count / sizeof(Cell) : 0;
+    if (!is_range(first, count) || !holds(&view, count, cells)) return refuse(&view, "the block has the wrong size");
+    uint64_t sum = digest_of(first, count, cells, view.buf);
+    PyBuffer_Release(&view);
+    return PyLong_FromUnsignedLongLong(sum);
+}
+
 static PyMethodDef functions[] = {
+    {"digest", digest, METH_VARARGS},
     {"shuffle", shuffle, METH_VARARGS},
     {"unshuffle", unshuffle, METH_VARARGS},
     {"pack_changes", pack_changes, METH_VARARGS},

@@ -40,6 +40,19 @@ typedef struct {
 
 static inline Cell *row_at(const Rows *rows, Size step) { return rows->memory + (step - rows->base) * rows->cells; }
 
+/* Makes room up to `end`. Moving to memory twice the size of what is kept costs O(1) a row. */
+static inline int reach_to(Rows *rows, Size end) {
+    if (end - rows->base <= rows->capacity) return 0;
+    Size capacity = 2 * (end - rows->first) + 16;
+    Cell *memory = PyMem_RawMalloc(capacity * rows->cells * sizeof(Cell));
+    if (!memory) return PyErr_NoMemory(), -1;
+    if (rows->end > rows->first)
+        memcpy(memory, row_at(rows, rows->first), (rows->end - rows->first) * rows->cells * sizeof(Cell));
+    PyMem_RawFree(rows->memory);
+    rows->memory = memory, rows->capacity = capacity, rows->base = rows->first;
+    return 0;
+}
+
 typedef struct {
     Rows *rows;
     Size cell;

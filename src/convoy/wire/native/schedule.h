@@ -42,6 +42,13 @@ static inline int64_t schedule_row(const Schedule *s, int64_t step, int64_t back
     return rounded_down(newest - back, s->producer_stride);
 }
 
+/* The last step that reads nothing after this row. */
+static inline int64_t schedule_last_fed_step(const Schedule *s, int64_t row) {
+    if (schedule_is_plain(s)) return row + s->delay;
+    row = rounded_down(row, s->producer_stride) + s->producer_stride - 1;
+    return rounded_down(rounded_down(row, s->sample) + s->sample - 1 + schedule_lag(s), s->stride) + s->stride - 1;
+}
+
 /* The mean of `value`, an expression of `row`, over the rows that a step reads. They are added from the oldest. */
 #define SCHEDULE_MEAN(schedule, step, row, value)                                                     \
     ({                                                                                                \

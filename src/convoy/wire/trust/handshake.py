@@ -39,8 +39,9 @@ class Proof(_Step):
 
     certificate: bytes
     signature: bytes
-    origin: bytes = b""  # from a broker: an encoded `broker.broker.Caller`
+    origin: bytes = b""  # from a broker: an encoded `broker.cluster.histories.Caller`
     software: Software = Software()
+    own_tag: str = ""  # from a customer that dials as the host of its own models: see `own_hosts`
 
 
 class Enrol(_Step):

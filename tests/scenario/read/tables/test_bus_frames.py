@@ -100,6 +100,14 @@ def test_multiplexers_may_be_nested_and_have_several_ranges(tmp_path):
     assert by_time(tmp_path, database, frames, "w") == {1: 11}
 
 
+@pytest.mark.parametrize("ranges", ["", "SG_MUL_VAL_ 256 v a 1-1;\n"])
+def test_a_multiplexer_may_have_a_long_name(tmp_path, ranges):  # bug 4601
+    database = message(*(f"{each}@1+ (1,0) [0|0]" for each in ("a M : 0|8", "v m1 : 8|8")))
+    database += 'BA_DEF_ SG_ "SystemSignalLongSymbol" STRING;\n'
+    database += f'BA_ "SystemSignalLongSymbol" SG_ 256 a "{"cell" * 9}";\n{ranges}'
+    assert by_time(tmp_path, database, [(256, [1, 5]), (256, [2, 6])]) == {0: 5}
+
+
 def test_a_plain_multiplexer(tmp_path):
     database = message(*(f"{each}@1+ (1,0) [0|0]" for each in ("a M : 0|8", "v m0 : 8|8", "w m1 : 8|8")))
     assert by_time(tmp_path, database, [(256, [0, 5]), (256, [1, 6])]) == {0: 5}

@@ -17,7 +17,7 @@ from support.scenario import MODELS, floats, plans, refusal, vehicle, wire
 from convoy.errors import Refused
 from convoy.scenario.model.interface import Variable
 from convoy.scenario.read.mdf import mdf_records
-from convoy.scenario.resolve.enumerations import misnumbered
+from convoy.scenario.resolve.inputs.enumerations import misnumbered
 from convoy.scenario.resolve.resolver import resolve
 from convoy.scenario.resolve.unresolve import pinned
 

@@ -92,7 +92,8 @@ def _holding(frames: Frames, message: Any, signal: Any, depth: int) -> Frames:
     if signal.mux_val is None and not signal.mux_val_grp:
         return frames
     name = signal.muxer_for_signal
-    selector = message.signal_by_name(name) if name else message.get_multiplexer
+    marked = next((each for each in message if f"{dbc_text.SELECTOR}{name}" in each.attributes), None)
+    selector = (marked or message.signal_by_name(name)) if name else message.get_multiplexer
     if selector is None or not depth:
         raise Refused(f"is multiplexed, but its database does not say by what; {ADVICE}")
     frames = _holding(frames, message, selector, depth - 1)

@@ -10,6 +10,8 @@ from collections.abc import Iterator
 
 UNREAD = "ConvoyUnread"
 """An attribute that marks a signal about which a statement could not be read."""
+SELECTOR = "ConvoySelector_"
+"""With a name, an attribute of the multiplexer that statements call so. A long name may replace its own."""
 
 # Databases are pieced together, so one may have both encodings. What is no UTF-8 is taken for Windows-1252.
 _AS_WINDOWS = {0xDC00 + byte: bytes([byte]).decode("cp1252", "replace") for byte in range(128, 256)}
@@ -22,6 +24,7 @@ _MESSAGE = re.compile(r"(?m)^[ \t]*+BO_[ \t].*((?:\s*+SG_[ \t].*)*+)")
 _HEAD = re.compile(r"\s*BO_\s+(\d{1,10})\s+([^\s:]+)\s*:\s*(\d{1,9})\b")
 _WIDE_BUT_UNMARKED = range(1 << 11, 1 << 31)  # the highest of 32 bits marks an extended id
 _DEFINITION = re.compile(r"(?m)^(?:BO_ (?P<id>\d{1,10}) |[^\S\n]*+SG_ ++(?P<signal>\w++)).*")
+_SELECTED_BY = re.compile(r"SG_MUL_VAL_ (\w+)")
 _NAMED = r'\s*+(-?(?:0[xX][\da-fA-F]{1,16}|\d{1,20}))(?:\.0*)?\s*+"((?:[^"\\]|\\.)*+)"'
 _RANGE = r"[\s,]*+(\d{1,20})\s*+-\s*+(\d{1,20})"
 _BODIES = {
@@ -53,6 +56,12 @@ def tidied(content: bytes) -> bytes:
     text = _STATEMENT.sub(take, text)
     definitions = list(_definitions(text))
     counts = Counter(_signal(number, name) for _, number, name in definitions)
+    selectors = {
+        (number, found[1])
+        for (number, _), own in statements.items()
+        for each in own
+        if each and (found := _SELECTED_BY.search(each))
+    }
     parts, start = [], 0
     for end, number, name in definitions:
         own = statements.get(_signal(number, name), [])
@@ -61,6 +70,8 @@ def tidied(content: bytes) -> bytes:
             parts.append(f'\nBA_ "{UNREAD}" SG_ {number} {name} 1;')
         else:
             parts += (each.replace(" ", f" {number} {name} ", 1) for each in own if each)
+        if _signal(number, name) in selectors:
+            parts.append(f'\nBA_ "{SELECTOR}{name}" SG_ {number} {name} 1;')
         start = end
     return "".join([*parts, text[start:]]).encode()
 

@@ -45,6 +45,9 @@ class Sheet(NamedTuple):
     notes: tuple[tuple[str, str], ...] = ()  # texts outside those rows, each after its place
     over: tuple[Row, ...] = ()  # all rows before the header, even those above the range
 
+    def column(self, place: int) -> list[str]:
+        return [row.cells[place] for row in self.rows]
+
 
 def read(
     path: Path, is_heading: Callable[[str], bool], worksheet: str | None = None, within: str | None = None
@@ -202,18 +205,21 @@ def _under(
     most_rows = min(limits.TABLE_CELLS, limits.CSV_CELLS // width)
     rows, lengths = [], []
     for row in _inside(below, within):
-        if separator and any(row.cells[width:]):
+        length = len(row.cells)
+        if length < width:
+            row.cells.extend([""] * (width - length))
+        elif length > width and separator and any(row.cells[width:]):
             raise _too_long(row, header, separator, path)
-        if separator and not COMMENT.match(row.cells[0]):
-            lengths.append((len(row.cells), row))
-        row.cells.extend([""] * (width - len(row.cells)))
+        lengths.append(length)
         rows.append(row)
         if len(rows) > most_rows:
             raise Refused(f"{path}: has more than the limit of {most_rows:,} rows of {width:,} columns")
     if not rows:
         raise Refused(f"{path}: has no rows under the header in line {header.line}")
-    shortest = min((length for length, _ in lengths), default=0)
-    for length, row in lengths:
+    pairs = zip(lengths, rows, strict=True) if separator and max(lengths) > header_length else ()
+    counted = [(length, row) for length, row in pairs if not COMMENT.match(row.cells[0])]
+    shortest = min((length for length, _ in counted), default=0)
+    for length, row in counted:
         if length > max(shortest, header_length) and _may_be_shifted(row.cells[:width], separator):
             raise _too_long(row, header, separator, path)
     if separator == "," and not any(row.cells[-1] for row in rows):
@@ -278,31 +284,37 @@ def holds_number(row: Row) -> bool:
 def _rows(lines: list[str], start: int, separator: str, path: Path) -> Iterator[Row]:
     """From the header on, which starts at the index `start`."""
     line = start + 1  # where the next row starts
-    widest, ending = 0, ""
+    widest = 0
     reader = csv.reader(lines[start:], delimiter=separator, skipinitialspace=True, strict=True)
     try:
         for cells in reader:
-            own = lines[line - 1 : start + reader.line_num]
-            ending = own[-1][len(own[-1].rstrip("\r\n")) :] or ending  # the last row may have none
-            if len(own) > 1 and _may_join_rows(cells, ending, separator, is_header=not widest):
-                raise Refused(
-                    f"{path}: line {line}: quotes join {len(own)} lines that may be rows of their own; "
-                    "remove a stray quote or ditto mark, or if this is one cell, write it on one line or "
-                    "save the sheet as .xlsx"
-                )
-            if len(cells) < widest and '"' in own[0] and _may_join_cells(cells, separator, widest):
+            last = start + reader.line_num
+            if last > line:
+                ending = _ending(lines[last - 1]) or (_ending(lines[line - 2]) if line > start + 1 else "")
+                if _may_join_rows(cells, ending, separator, is_header=not widest):
+                    raise Refused(
+                        f"{path}: line {line}: quotes join {last - line + 1} lines that may be rows of their "
+                        "own; remove a stray quote or ditto mark, or if this is one cell, write it on one "
+                        "line or save the sheet as .xlsx"
+                    )
+            if len(cells) < widest and '"' in lines[line - 1] and _may_join_cells(cells, separator, widest):
                 raise Refused(
                     f"{path}: line {line}: quotes join what may be several cells; remove a stray quote or "
                     f"ditto mark, or if this is one cell, give the row all its {widest} cells"
                 )
-            stripped = [cell.strip() for cell in cells]
+            stripped = list(map(str.strip, cells))
             if any(stripped):
                 if len(cells) > widest and not (widest and COMMENT.match(stripped[0])):
                     widest = len(cells)
                 yield Row(line, stripped)
-            line = start + reader.line_num + 1
+            line = last + 1
     except csv.Error as error:
         raise Refused(f"{path}: line {line}: {error}; is a quote missing or misplaced?") from None
+
+
+def _ending(line: str) -> str:
+    """The last line may have none."""
+    return line[len(line.rstrip("\r\n")) :]
 
 
 def _may_join_rows(cells: list[str], ending: str, separator: str, is_header: bool) -> bool:

@@ -6,7 +6,7 @@ import re
 import sys
 import warnings
 import zipfile
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, Any, NamedTuple
@@ -64,6 +64,11 @@ def clear(cell: str) -> str:
     if isinstance(cell, Unclear):
         raise Refused(cell.why)
     return cell
+
+
+def are_plain(cells: Iterable[str]) -> bool:
+    """Whether they mean only what they spell, as in a CSV file: none is of one of the kinds above."""
+    return set(map(type, cells)) <= {str}
 
 
 class Prompt(str):

@@ -26,6 +26,7 @@ class TableEntry(Struct, frozen=True):
     range: str | None = None
     max_gap: Annotated[float, Meta(gt=0)] | None = None  # seconds between the samples around missing ones
     round_times: Annotated[float, Meta(ge=0, le=1e9)] | None = None  # seconds; 0 leaves them as written
+    start: Annotated[float, Meta(ge=-1e15, le=1e15)] = 0.0  # the table's time at row 0, in seconds
 
 
 def by_name(units: Units) -> dict[str, str]:

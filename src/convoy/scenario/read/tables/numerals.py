@@ -1,11 +1,13 @@
 """Reading a sheet's numbers, whose decimal mark may be a point or a comma."""
 
+import itertools
+import math
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from convoy.errors import Refused
 from convoy.scenario.read.sheets.spreadsheet import Sheet
-from convoy.scenario.read.sheets.workbook import Stored, clear
+from convoy.scenario.read.sheets.workbook import Stored, are_plain, clear
 from convoy.scenario.read.tables.entry import Mark
 from convoy.text import quoted
 
@@ -37,8 +39,22 @@ def number(text: str, mark: Mark) -> int | float | None:
     return int(plain) if plain.lstrip("+-").isdigit() else float(plain)
 
 
+def floats(cells: Sequence[str], mark: Mark) -> Iterator[float]:
+    """`number` for a whole column, in a few passes. NaN stands for a cell to ask `number` about."""
+    texts = list(filter(_NUMBER[mark].fullmatch, set(cells))) if are_plain(cells) else []
+    plain = "\n".join(texts).translate(_TO_PLAIN[mark]).split()
+    known = dict(zip(texts, map(float, plain), strict=True))
+    for text in [text for text, value in known.items() if not value and text[0] != "0"]:
+        del known[text]  # "-0" is a whole number, so it has no sign, but "-0.0" has one
+    return map(known.get, cells, itertools.repeat(math.nan))
+
+
 def starts_number(text: str) -> bool:
     return _START.match(text) is not None
+
+
+def all_start_numbers(cells: Iterable[str]) -> bool:
+    return all(map(_START.match, cells))
 
 
 def is_doubtful(text: str) -> bool:
@@ -60,11 +76,16 @@ def _refuse_lists(sheet: Sheet, column: int) -> None:
 
 def decimal_mark(sheet: Sheet, columns: Sequence[int]) -> Mark:
     """The mark that the numbers in these columns prove. Where they leave a doubt that matters, Refused."""
-    for column in columns:
+    texts = list(itertools.chain.from_iterable(map(sheet.column, columns)))
+    joined, is_plain = "".join(texts), are_plain(texts)
+    for column in columns if " " in joined else ():
         _refuse_lists(sheet, column)
+    occurring = {mark for mark in MARKS if mark in joined}
     proofs: dict[Mark, str] = {}
     doubt = None
     for line, cells in sheet.rows:
+        if is_plain and occurring <= proofs.keys():
+            break  # no later cell can prove anything else
         for column in columns:
             text = clear(cells[column])
             if isinstance(text, Stored):

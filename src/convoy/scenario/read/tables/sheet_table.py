@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, measures
@@ -31,19 +32,23 @@ from convoy.text import quoted
 
 _WORD = re.compile(r"[\w°/]{2,}|%")
 
+_Floats = NDArray[np.float64]
+
 
 def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...], step_s: float | None = None) -> Series:
     block = table_block.find(whole, entry, names)
     sheet, places = whole._replace(rows=block.rows), [block.time, *block.used]
     limits.require(len(block.rows) * len(places), limits.TABLE_CELLS, "numbers", "use fewer rows")
-    for place in dict.fromkeys(places):
-        block.units[place], cells = stated_units.after_values(
-            (row.cells[place] for row in block.rows), sheet.header.cells[place], block.units[place]
-        )
-        for row, cell in zip(block.rows, cells, strict=True):
-            row.cells[place] = cell
+    cells = {place: sheet.column(place) for place in places}
+    for place, written in cells.items():
+        heading = sheet.header.cells[place]
+        block.units[place], cells[place] = stated_units.after_values(written, heading, block.units[place])
+        if cells[place] != written:
+            for row, cell in zip(block.rows, cells[place], strict=True):
+                row.cells[place] = cell
     mark = entry.decimal or numerals.decimal_mark(sheet, places)
-    times_s, time_unit = _times(whole, block, entry.time_unit, mark)
+    values = {place: _sound_values(each, mark) for place, each in cells.items()}
+    times_s, time_unit = _times(whole, block, values[block.time], entry.time_unit, mark)
     if not entry.range:
         _refuse_change_of_unit(sheet, block)
     if not entry.time:
@@ -54,7 +59,7 @@ def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...], step_s: float 
             stated_units.refuse_inputs(sheet.header.cells[place], name, block.unread[place])
     used_s = samples.rounded(np.array(times_s), entry.round_times, lambda n: f"line {sheet.rows[n].line}")
     columns = {
-        name: _column(sheet, place, used_s.tolist(), units[place], mark, entry.max_gap)
+        name: _column(sheet, place, Samples(used_s, values[place], units[place]), mark, entry.max_gap)
         for name, place in zip(names, block.used, strict=True)
     }
     codes.refuse_stray_gaps(entry, lambda number: any(number in each.values for each in columns.values()))
@@ -85,37 +90,38 @@ def unit_of(sheet: Sheet, entry: TableEntry, name: str) -> str | None:
     return stated_units.after_values(cells, sheet.header.cells[place], block.units[place])[0]
 
 
-def _column(
-    sheet: Sheet, place: int, times_s: list[float], unit: str | None, mark: Mark, max_gap_s: float | None
-) -> Samples:
-    values = np.array(
-        [_value(sheet, row, place, mark) if row.cells[place] else math.nan for row in sheet.rows]
-    )
-    name, column = f"column {quoted(sheet.header.cells[place])}", Samples(np.array(times_s), values, unit)
+def _column(sheet: Sheet, place: int, sound: Samples, mark: Mark, max_gap_s: float | None) -> Samples:
+    """`sound` has its `_sound_values`."""
+    values = sound.values.copy()
+    for index in np.flatnonzero(np.isnan(values)).tolist():
+        if sheet.rows[index].cells[place]:
+            values[index] = _value(sheet, sheet.rows[index], place, mark)
+    name, column = f"column {quoted(sheet.header.cells[place])}", sound._replace(values=values)
     if np.isnan(values).all():
         raise Refused(f"{name} has no values")
     samples.require_short_gaps(column, max_gap_s, lambda n: f"line {sheet.rows[n].line}: {name}: is empty")
     return column
 
 
-def _times(whole: Sheet, block: Block, chosen: str | None, mark: Mark) -> tuple[list[float], str]:
+def _times(
+    whole: Sheet, block: Block, sound: _Floats, chosen: str | None, mark: Mark
+) -> tuple[list[float], str]:
     """In seconds, with the unit that the sheet has them in. `chosen` is the scenario's `time_unit`."""
     sheet, place = whole._replace(rows=block.rows), block.time
     heading, stated = sheet.header.cells[place], block.units[place]
-    clocks_s = [time_columns.clock_s(row.cells[place]) for row in sheet.rows]
-    fine_s = [cell.fine_s if isinstance(cell := row.cells[place], Clock) else None for row in sheet.rows]
-    pairs = list(zip(fine_s, clocks_s, strict=True))
-    if any(fine and each and abs(each - round(each, 3)) > 1e-6 for fine, each in pairs):
-        clocks_s = [fine or each for fine, each in pairs]
-    clocks = [row.cells[place] for row, each in zip(sheet.rows, clocks_s, strict=True) if each is not None]
+    cells = sheet.column(place)
+    clocks_s = _clocks_s(cells)
+    clocks = [cell for cell, each in zip(cells, clocks_s, strict=True) if each is not None]
     texts = [*(cell for row in sheet.above for cell in row.cells), *(text for _, text in sheet.notes)]
     formats = (text for text in texts if ":s" in text)
     time_columns.check_clocks(clocks, heading, list(filter(None, (heading, stated, chosen, *formats))))
     unit = "s" if len(clocks) == len(sheet.rows) else time_columns.stated_unit(heading, stated, chosen)
     scale = measures.COMMON[unit or "s"].factor
     times_s: list[float] = []
-    for row, clock_s in zip(sheet.rows, clocks_s, strict=True):
-        time_s = _value(sheet, row, place, mark) * scale if clock_s is None else clock_s
+    for row, clock_s, value in zip(sheet.rows, clocks_s, sound.tolist(), strict=True):
+        if clock_s is None and math.isnan(value):
+            value = _value(sheet, row, place, mark)
+        time_s = value * scale if clock_s is None else clock_s
         if clock_s is None and 0 < time_s < scale and any(isinstance(each, Clock) for each in clocks[:1]):
             raise Refused(
                 f"line {row.line}: {row.cells[place]} may be a fraction of a day, as other cells of "
@@ -138,6 +144,15 @@ def _times(whole: Sheet, block: Block, chosen: str | None, mark: Mark) -> tuple[
                     f"in seconds; {time_columns.ADVICE}"
                 )
     return times_s, unit or "s"
+
+
+def _clocks_s(cells: list[str]) -> list[float | None]:
+    """Of the cells that are written as h:mm:ss."""
+    if ":" not in "".join(cells):
+        return [None] * len(cells)
+    pairs = [(cell.fine_s if isinstance(cell, Clock) else None, time_columns.clock_s(cell)) for cell in cells]
+    is_fine = any(fine and each and abs(each - round(each, 3)) > 1e-6 for fine, each in pairs)
+    return [(fine or each) if is_fine else each for fine, each in pairs]
 
 
 def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[float]) -> None:
@@ -186,6 +201,12 @@ def _refuse_change_of_unit(sheet: Sheet, block: Block) -> None:
                     f"{quoted(sheet.header.cells[place])}; if all is one table, add "
                     + cell_range.line_to_add(block.columns, 1)
                 )
+
+
+def _sound_values(cells: list[str], mark: Mark) -> _Floats:
+    """NaN stands for each cell that is left to `_value`, which reads the rest and words the refusals."""
+    values = np.fromiter(numerals.floats(cells, mark), np.float64, len(cells))
+    return np.where(np.abs(values) < limits.TABLE_MAGNITUDE, values, math.nan)
 
 
 def _value(sheet: Sheet, row: Row, place: int, mark: Mark) -> float:

@@ -8,7 +8,7 @@ from convoy.errors import Refused
 from convoy.scenario.model import measures
 from convoy.scenario.quantities import unit_words
 from convoy.scenario.read.sheets.spreadsheet import COMMENT, Row, Sheet, holds_number
-from convoy.scenario.read.sheets.workbook import Stored
+from convoy.scenario.read.sheets.workbook import Stored, are_plain
 from convoy.text import quoted
 
 _WITH_UNIT = re.compile(r"(.+?)(?: ?\[([^\[\]]*)\]| ?\(([^()]*)\)| / (\S+)| in (\S+)|, ([^\s,\[\]()]+))")
@@ -95,7 +95,7 @@ def mentioned(sheet: Sheet, used: Container[int]) -> tuple[str, ...]:
 def after_values(cells: Iterable[str], heading: str, stated: str | None) -> tuple[str | None, list[str]]:
     """A column's unit, and its cells without that. A number format may have written it after every value."""
     cells = list(cells)
-    if shown := {cell.unit for cell in cells if isinstance(cell, Stored)} - {None}:
+    if not are_plain(cells) and (shown := {cell.unit for cell in cells if isinstance(cell, Stored)} - {None}):
         return one(heading, stated, *sorted(shown, key=str)), cells
     value, _, unit = next(filter(None, cells), "").rpartition(" ")
     is_unit = unit == stated if stated else unit not in ("%", "1", "-") and measures.usual(unit)

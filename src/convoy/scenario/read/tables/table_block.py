@@ -4,6 +4,7 @@ import itertools
 import re
 import unicodedata
 from collections.abc import Callable
+from functools import cache
 from typing import NamedTuple
 
 from convoy.errors import Refused
@@ -12,7 +13,7 @@ from convoy.scenario.model.definition import at
 from convoy.scenario.quantities import unit_words
 from convoy.scenario.read.sheets import cell_range, spreadsheet
 from convoy.scenario.read.sheets.spreadsheet import COMMENT, Row, Sheet
-from convoy.scenario.read.sheets.workbook import Banner, clear
+from convoy.scenario.read.sheets.workbook import Banner, are_plain, clear
 from convoy.scenario.read.tables import numerals, stated_units, time_columns
 from convoy.scenario.read.tables.entry import TableEntry, by_name
 from convoy.text import listed, quoted, suggestion
@@ -35,7 +36,7 @@ class Block(NamedTuple):
 def heading_test(entry: TableEntry, names: tuple[str, ...]) -> Callable[[str], bool]:
     """Whether a cell heads the time or one of the named columns."""
     expected = {_folded(name) for name in (*([entry.time] if entry.time else time_columns.NAMES), *names)}
-    return lambda cell: not expected.isdisjoint(map(_folded, (cell, stated_units.split(cell)[0])))
+    return cache(lambda cell: not expected.isdisjoint(map(_folded, {cell, stated_units.split(cell)[0]})))
 
 
 def find(sheet: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Block:
@@ -55,7 +56,10 @@ def find(sheet: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Block:
     for name, place in zip(names, used, strict=True):
         if place == time and {name, stated_units.split(sheet.header.cells[place])[0]} == {"t", "T"}:
             raise Refused(f"line {sheet.header.line}: has no column {quoted(name)} beside that of the times")
-    rows, texts = _samples_and_texts(sheet, columns, time, used)
+    rows, texts = (
+        (sheet.rows, []) if _has_only_samples(sheet, time) else _samples_and_texts(sheet, columns, time, used)
+    )
+    _refuse_total(rows)
     unit_rows = [
         stated_units.in_row(row.cells, columns, time if _has_units_in(row, {*used} - {time}) else None)
         for row in sheet.above
@@ -103,6 +107,13 @@ def _is_aside(row: Row, time: int) -> bool:
     return bool(COMMENT.match(row.cells[0])) or isinstance(row.cells[time], Banner)
 
 
+def _has_only_samples(sheet: Sheet, time: int) -> bool:
+    """Whether `_samples_and_texts` would find no text. Whole columns show that sooner."""
+    times = sheet.column(time)
+    has_comments = any(map(COMMENT.match, sheet.column(0)))
+    return bool(times) and not has_comments and are_plain(times) and numerals.all_start_numbers(times)
+
+
 def _samples_and_texts(
     sheet: Sheet, columns: range, time: int, used: list[int]
 ) -> tuple[list[Row], list[Row]]:
@@ -131,7 +142,6 @@ def _samples_and_texts(
         (texts if is_text else rows).append(row)
     if not rows:
         raise Refused(f"has no row with a number under {quoted(sheet.header.cells[time])}")
-    _refuse_total(rows)
     return rows, texts
 
 

@@ -1,0 +1,61 @@
+"""Names each change of what a cluster keeps, as empty files in its archives. They are stored: only add.
+
+    BATCH.keep-N.STAMP    a batch's Nth change of `keep`. Odd ones begin a keep, and even ones end it
+    retention-N.STAMP     the Nth change of the retention in force
+    TOMBSTONE.under-N     that tombstone is an expiry, by brokers that knew N changes of the retention
+
+If a batch's highest N is odd, it is kept, and a tombstone of it or its rows is void. So is an expiry if the
+retention has changed more than N times, unless a prune has removed its files. No file says who asked.
+
+STAMP stands for the request that made the change. So brokers that were put back in time never know the mark
+of a change that they have forgotten, even if somebody makes that change again.
+"""
+
+import hashlib
+import re
+from collections import Counter
+from collections.abc import Iterable
+
+_KEEP = re.compile(r"(b[0-9a-f]{10})\.keep-([0-9]+)(?:\.[0-9a-f]+)?")
+_RETENTION = re.compile(r"retention-[0-9]+\.[0-9a-f]+")
+_EXPIRY = re.compile(r"(b[0-9a-f]{10}(?:\.rows)?)\.under-([0-9]+)")
+
+
+class KeepMarks:
+    """Those of one directory."""
+
+    def __init__(self) -> None:
+        self.all: set[str] = set()
+        self.cause = ""  # the id of the request whose entry is being applied, or else that entry's index
+        self._changes = Counter[str]()
+
+    def add_keep(self, batch: str) -> None:
+        self._add_change(f"{batch}.keep")
+
+    def add_retention(self) -> None:
+        self._add_change("retention")
+
+    def add_expiry(self, tombstone: str) -> None:
+        self.all.add(f"{tombstone}.under-{self._changes['retention']}")
+
+    def _add_change(self, subject: str) -> None:
+        self._changes[subject] += 1
+        stamp = hashlib.sha256(self.cause.encode()).hexdigest()[:12]
+        self.all.add(f"{subject}-{self._changes[subject]}.{stamp}")
+
+
+def is_one(name: str) -> bool:
+    return any(form.fullmatch(name) for form in (_KEEP, _RETENTION, _EXPIRY))
+
+
+def kept(marks: Iterable[str]) -> set[str]:
+    """The batches whose last change begins a keep."""
+    changes = sorted((found[1], int(found[2])) for found in map(_KEEP.fullmatch, marks) if found)
+    return {batch for batch, last in dict(changes).items() if last % 2}
+
+
+def outdated_expiries(marks: set[str]) -> set[str]:
+    """The tombstones of what expired before the retention's last change, or in ignorance of some change."""
+    changes = sum(bool(_RETENTION.fullmatch(mark)) for mark in marks)
+    expiries = sorted((found[1], int(found[2])) for found in map(_EXPIRY.fullmatch, marks) if found)
+    return {tombstone for tombstone, known in dict(expiries).items() if known < changes}

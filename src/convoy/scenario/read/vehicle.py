@@ -1,0 +1,344 @@
+"""Makes a scenario of a file's keys for each case of its sweep. Refuses a case that changes nothing."""
+
+import struct
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from convoy.errors import Refused
+from convoy.scenario.model import limits, patterns, raw_values, tuning, validation
+from convoy.scenario.model.definition import (
+    CONSTANTS,
+    Event,
+    Origin,
+    Scenario,
+    Series,
+    Unit,
+    at,
+    placed,
+)
+from convoy.scenario.model.rules import Rules
+from convoy.scenario.quantities import connectors
+from convoy.scenario.read import sweep, table_file
+from convoy.scenario.read.sweep import Case, Key, Setting
+from convoy.scenario.read.tables.entry import TableEntry, by_name
+from convoy.scenario.read.vehicle_file import EventEntry, VehicleFile, require_same_delays
+from convoy.scenario.resolve import checks
+from convoy.text import quoted
+
+_TIME_OF_DAY_S = 3600.0  # a table that starts earlier may just hold an event that a short run never reaches
+_MOST_CHECKED = 1000
+TablesRead = dict[tuple[str, tuple[str, ...], float], Series]  # by an entry's text, columns and step
+
+
+class Vehicle:
+    """A file's units and wiring, which its cases share."""
+
+    def __init__(self, file: VehicleFile, path: Path, tables_read: TablesRead) -> None:
+        self.path = path
+        self._file = file
+        self._tables_read = tables_read
+        self._units: dict[str, Unit] = {}
+        with at(f"{path}: {CONSTANTS}"):
+            self.constants = raw_values.flattened(file.constants)
+        by_signal = {f"{CONSTANTS}.{name}": name for name in self.constants}
+        self._followers: dict[str, list[Key]] = {}  # the parameters that each constant feeds
+        for name, entry in file.units.items():
+            with at(f"{path}: units.{name}.parameters"):
+                parameters = raw_values.flattened(entry.parameters)
+            for key, value in parameters.items():
+                if isinstance(value, str) and (constant := by_signal.get(value)):
+                    parameters[key] = self.constants[constant]
+                    self._followers.setdefault(constant, []).append(Key("parameter", name, key))
+            self._units[name] = Unit(
+                entry.model, parameters, entry.version, entry.platform,
+                {key: Origin.of(value) for key, value in parameters.items()},
+                start_s=entry.start, tolerance=entry.tolerance, may_end=entry.may_end,
+                step_s=entry.step, any_step=entry.any_step, needs_stop=entry.needs_stop, solver=entry.solver,
+                locals=entry.locals,
+            )  # fmt: skip
+        with at(str(path)):
+            self._units, file.connections = tuning.changed(self._units, file.connections, file.tuning)
+        self.file_labels: dict[Path, str] = {}  # of the tables that a sweep chooses
+        self._own_units: dict[str, dict[str, str | None]] = {}  # by table and column
+        self._effective_patterns: set[str] = set()
+        self._checked: dict[str, Scenario] = {}  # by all that a case sets but parameters
+        wired: dict[str, dict[str, None]] = {name: {} for name in file.tables}
+        self._rules = Rules(file.checks, file.figures)
+        kept = (name for name in file.keep or () if "*" not in name and "?" not in name)
+        shown = [*self._rules.signals(), *kept]
+        self._shown = set(shown)
+        for signal in (*(wire.source for wire in file.connections), *shown):
+            producer, _, column = signal.partition(".")
+            if producer in wired:
+                wired[producer][column] = None
+        self._columns = {name: tuple(columns) for name, columns in wired.items()}
+        with at(str(path)):
+            checks.require_few(self._rules)
+            limits.require(len(file.tables), limits.TABLES, "tables")
+            if file.constants and CONSTANTS in file.tables:
+                raise Refused(f"tables.{CONSTANTS}: the name is taken by [{CONSTANTS}]; rename the table")
+
+    def scenario(self, case: Case) -> Scenario:
+        """Cases that differ only in parameters share the rest, which is built and checked once."""
+        others = tuple(setting for setting in case.settings if setting.key.kind != "parameter")
+        if (common := self._checked.get(repr(others))) is None:
+            common = self._without_parameters(Case(case.name, case.origin, others))
+            if len(self._checked) < _MOST_CHECKED:
+                self._checked[repr(others)] = common
+        try:
+            validation.check_run_name(case.name)
+        except Refused as error:
+            raise placed(case.origin, error) from None
+        fed, mentions = [], case.mentions
+        for setting in (each for each in others if each.key.kind == "constant"):
+            for key in self._followers.get(setting.key.parameter, ()):
+                fed.append(setting._replace(key=key))
+                if words := case.mentions.get(f"{CONSTANTS}.{setting.key.parameter}"):
+                    mentions = {f"{key.owner}.{key.parameter}": words} | mentions
+        return replace(
+            common,
+            name=case.name,
+            origin=case.origin,
+            units=_with_parameters(common.units, (*fed, *case.settings)),
+            tables={**common.tables},  # code may change a case's
+            resolutions={**common.resolutions},
+            labels=case.labels | common.labels,
+            seeming_labels=case.seeming_labels,
+            mentions=mentions,
+        )
+
+    def _without_parameters(self, case: Case) -> Scenario:
+        file = self._file
+        times_s = {"step": file.step, "stop": file.stop}
+        units, entries, constants = dict(self._units), dict(file.tables), dict(self.constants)
+        as_inputs = []
+        stop_s = next((each.value for each in case.settings if each.key.kind == "stop"), file.stop)
+        with at(case.origin):
+            events = _events(file.events, case.settings)
+        with at(f"{case.origin}: resolutions"):
+            resolutions = raw_values.flattened(file.resolutions)
+        # Models come first, so that a case's own pin outlasts its change of model.
+        for (kind, owner, parameter), value, spelled, unstated in sorted(
+            case.settings, key=lambda setting: setting.key.kind != "model"
+        ):
+            if kind in times_s:
+                times_s[kind] = value
+            elif kind == "constant":
+                is_read = self._is_read(f"{CONSTANTS}.{parameter}", stop_s, events)
+                if not is_read and parameter not in self._followers:
+                    raise Refused(
+                        f"{case.origin}: {CONSTANTS}.{parameter} would change nothing, as it reaches no "
+                        "input, check or figure; connect it, or if it is for later checks, name it in keep"
+                    )
+                constants[parameter] = value
+                has_unit = any(map(table_file.unit_of_constant, (value, self.constants[parameter])))
+                if spelled is not None and not (unstated or has_unit):
+                    as_inputs.append(parameter)
+            elif kind == "resolution":
+                with at(case.origin):
+                    self._require_effect(parameter)
+                if patterns.fits(parameter, self._later_patterns(parameter)):
+                    del resolutions[parameter]  # it goes last, or a more general one would always win
+                resolutions[parameter] = value
+            elif kind == "file":
+                if not any(
+                    self._is_read(f"{owner}.{column}", stop_s, events) for column in self._columns[owner]
+                ):
+                    raise Refused(
+                        f"{case.origin}: {owner}.file would change nothing, as no column reaches an input, "
+                        f"check or figure; connect one with from = {quoted(owner + '.COLUMN')}"
+                    )
+                entries[owner] = replace(entries[owner], file=value)
+            elif kind == "unit":
+                if (column := parameter.removeprefix("units.")) not in self._columns[owner]:
+                    raise Refused(f"{case.origin}: {owner}.{parameter}: nothing reads that column")
+                entries[owner] = replace(
+                    entries[owner], units=by_name(entries[owner].units) | {column: value}
+                )
+            elif kind == "version":
+                units[owner] = replace(units[owner], version=value)
+            elif kind == "model" and value != units[owner].model:  # a pin belongs to its model
+                units[owner] = replace(units[owner], model=value, version=None)
+        with at(case.origin):
+            require_same_delays(file, times_s["step"])
+            tables = {name: self._table(name, entry, times_s["step"]) for name, entry in entries.items()}
+            if constants:
+                with at(CONSTANTS):
+                    tables[CONSTANTS] = table_file.constants(constants, as_inputs)
+            scenario = Scenario(
+                case.name,
+                case.origin,
+                times_s["step"],
+                times_s["stop"],
+                units,
+                file.connections,
+                tables,
+                file.keep,
+                self._rules or None,
+                stops=file.stops,
+                resolutions={
+                    p: validation.check_resolution(f"resolutions: {quoted(p)}", r)
+                    for p, r in resolutions.items()
+                },
+                labels={
+                    f"{key.owner}.file": self.file_labels[value]
+                    for key, value, *_ in case.settings
+                    if key.kind == "file"
+                }
+                | {
+                    f"{k.owner}.{k.parameter}": str(v)
+                    for k, v, *_ in case.settings
+                    if k.kind in ("event", "unit")
+                },
+                events=events,
+                solver=file.solver,
+                within=file.coupling,
+                start_from=file.start_from,
+                save_at=file.save_at,
+                vehicle_units=self._changed_units(tables),
+            )
+            validation.check(scenario)
+            for name in entries:
+                _require_from_start(name, tables[name], scenario.stop_s)
+        return scenario
+
+    def _changed_units(self, tables: dict[str, Series]) -> dict[str, str]:
+        """See `Scenario.vehicle_units`. Where the vehicle's file lacks a column, the first case stands in."""
+        changed = {}
+        for name, table in tables.items():
+            for column, unit in zip(table.columns, table.column_units, strict=True):
+                own = self._units_of(name).setdefault(column, unit)
+                if not unit or own == unit:
+                    continue
+                if connectors.differ(unit, own) if own else unit not in connectors.NO_UNITS:
+                    changed[f"{name}.{column}"] = own or ""
+        return changed
+
+    def _units_of(self, name: str) -> dict[str, str | None]:
+        """Of the constants or of a table's columns, as the vehicle gives them without its sweep."""
+        if name not in self._own_units:
+            units = self._own_units[name] = {}
+            if name in self._file.tables:
+                try:
+                    table = self._table(name, self._file.tables[name], self._file.step)
+                    units.update(zip(table.columns, table.column_units, strict=True))
+                except Refused:  # a file that every case replaces need not suit the sweep
+                    units.update(table_file.units(self._file.tables[name], self._columns[name]))
+            else:
+                units.update((key, table_file.unit_of_constant(each)) for key, each in self.constants.items())
+        return self._own_units[name]
+
+    def require_one_unit(self, cases: list[Scenario]) -> None:
+        """A connection that does not convert is right for only one unit of the column that it reads."""
+        for wire in (each for each in self._file.connections if not each.convert):
+            (producer, _, column), consumer = wire.source.partition("."), wire.target.partition(".")[0]
+            if (
+                consumer not in self._units
+                or column not in self._columns.get(producer, self.constants)
+                or producer not in cases[0].tables
+            ):
+                continue
+            seen: dict[tuple[str, str | None], str] = {}  # by the model that it feeds
+            if own := producer not in self._columns and table_file.unit_of_constant(self.constants[column]):
+                seen[self._units[consumer].model, self._units[consumer].version] = own
+            place = cases[0].tables[producer].columns.index(column)
+            plain = [case for case in cases if not case.tables[producer].column_units[place]]
+            if wire.has_factor and producer in self._columns and 0 < len(plain) < len(cases):
+                raise Refused(
+                    f"{plain[0].origin}: {wire.source} states no unit here, though it does in other files, "
+                    "and one factor serves them all; state it in each"
+                )
+            for case in cases:
+                if unit := case.tables[producer].column_units[place]:
+                    other = seen.setdefault((case.units[consumer].model, case.units[consumer].version), unit)
+                    if unit != other and connectors.differ(unit, other):
+                        raise Refused(
+                            f"{case.origin}: {wire.source} is in {quoted(unit)} here and in {quoted(other)} "
+                            f"elsewhere, but reaches {wire.target} in the same way; use convert = true, or "
+                            "one unit, or a sweep for each"
+                        )
+
+    def _is_read(self, column: str, stop_s: float, events: Sequence[Event]) -> bool:
+        """Of a table or of the constants. Events that last all through a run hide a connection."""
+        kept = (each for each in self._file.keep or () if each.startswith(f"{column.partition('.')[0]}."))
+        targets = (
+            wire.target for wire in self._file.connections if wire.source == column and wire.factor != 0
+        )
+        is_fed = any(not self._is_hidden(each, stop_s, events) for each in targets)
+        return is_fed or column in self._shown or patterns.fits(column, kept)
+
+    def _is_hidden(self, target: str, stop_s: float, all_events: Sequence[Event]) -> bool:
+        events = (each for each in all_events if each.input == target and each.add is None)
+        spans = [(each.at, stop_s if each.until is None else each.until) for each in events]
+        return bool(spans) and validation.covers(spans, stop_s)
+
+    def _require_effect(self, pattern: str) -> None:
+        """Of a pattern whose resolution a sweep sets."""
+        if pattern not in self._effective_patterns:
+            wires = [wire for wire in self._file.connections if patterns.fits(wire.target, [pattern])]
+            if wires and all(wire.resolution is not None for wire in wires):
+                raise Refused(
+                    f"resolutions: {quoted(pattern)} would change nothing, as the connection to "
+                    f"{wires[0].target} has a resolution of its own; move that to [resolutions]"
+                )
+            later = self._later_patterns(pattern)
+            is_hidden = all(w.resolution is not None or patterns.fits(w.target, later) for w in wires)
+            if wires and is_hidden and not patterns.fits(pattern, later):
+                raise Refused(
+                    f"resolutions: {quoted(pattern)} would change nothing, as later entries fit all its "
+                    "inputs; sweep those, or put it after them"
+                )
+            self._effective_patterns.add(pattern)
+
+    def _later_patterns(self, pattern: str) -> list[str]:
+        """Those that follow it in the vehicle's `[resolutions]`, and so win over it."""
+        own = list(raw_values.flattened(self._file.resolutions))
+        return own[own.index(pattern) + 1 :] if pattern in own else []
+
+    def _table(self, name: str, entry: TableEntry, step_s: float) -> Series:
+        key = (repr(entry), self._columns[name], step_s)
+        with at(f"tables.{name}"):
+            if not self._columns[name]:
+                raise Refused(f"no connection reads it; add one with from = {quoted(name + '.COLUMN')}")
+            if key not in self._tables_read:
+                self._tables_read[key] = table_file.read(entry, self._columns[name], step_s)
+        return self._tables_read[key]
+
+
+def _events(entries: Iterable[EventEntry], settings: Iterable[Setting] = ()) -> tuple[Event, ...]:
+    swept = {each.key.parameter: each.value for each in settings if each.key.kind == "event"}
+    events, names = [], set()
+    for number, entry in enumerate(entries, 1):
+        own = {key: swept.get(f"{entry.name}.{key}", getattr(entry, key)) for key in sweep.EVENT_KEYS}
+        with at(f"event {number}"):
+            if entry.name in names:
+                raise Refused(f"an earlier one has name = {quoted(entry.name)} too; rename one")
+            names |= {entry.name} - {None}
+            for key in ("at", "until"):
+                with at(key):
+                    own[key] = sweep.seconds(own[key]) if isinstance(own[key], str) else own[key]
+        events.append(Event(entry.input, **own))
+    return tuple(events)
+
+
+def _with_parameters(common: dict[str, Unit], settings: Iterable[Setting]) -> dict[str, Unit]:
+    units = dict(common)
+    for (kind, owner, parameter), value, spelled, unstated in settings:
+        if kind == "parameter":
+            if (unit := units[owner]) is common[owner]:
+                unit = units[owner] = replace(unit, parameters={**unit.parameters}, origins={**unit.origins})
+            unit.parameters[parameter] = value
+            unit.origins[parameter] = Origin.of(value, True, spelled, unstated)
+    return units
+
+
+def _require_from_start(name: str, table: Series, stop_s: float) -> None:
+    """Times of day, or dates, would leave the run nothing but the first row."""
+    (first_s,) = struct.unpack_from("<d", table.times_s)
+    if first_s > max(stop_s, _TIME_OF_DAY_S):
+        raise Refused(
+            f"tables.{name}: starts at {first_s:.12g} s, after the run's end; name a column that counts from "
+            f'the start with time = "HEADING", add start = {first_s!r}, or add a row for time 0'
+        )

@@ -1,0 +1,147 @@
+"""The keys of a scenario file, as they stand once it is laid over its bases and under any `--set`."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from convoy.errors import Refused
+from convoy.scenario.model import toml_file, validation
+from convoy.scenario.model.definition import (
+    StartFrom,
+    Wire,
+    at,
+    numbered,
+)
+from convoy.scenario.model.interface import Value
+from convoy.scenario.model.rules import Check, Figure
+from convoy.scenario.model.solvers import Solver
+from convoy.scenario.model.tuning import Tuning
+from convoy.scenario.model.within import Within
+from convoy.scenario.read import overlay, sums
+from convoy.scenario.read.sweep import SweepEntry
+from convoy.scenario.read.tables.entry import TableEntry
+from convoy.text import quoted
+
+_MOST_BASES = 16
+_VEHICLE_KEYS = {"units", "connections", "events", "tables", "constants", "remove"}
+
+
+class _UnitEntry(Struct):
+    """A [units.NAME] table."""
+
+    model: str
+    parameters: dict[str, Any] = {}
+    version: str | None = None
+    platform: str | None = None
+    start: float = 0.0
+    tolerance: float | None = None
+    may_end: bool = False
+    step: float | None = None
+    any_step: bool = False
+    needs_stop: bool = False
+    solver: Solver | None = None
+    locals: tuple[str, ...] = ()
+
+
+class EventEntry(Struct):
+    """An [[events]] table. Its times may have units."""
+
+    input: str
+    at: float | str
+    until: float | str | None = None
+    set: Value = None
+    add: Value = None
+    name: str | None = None
+
+
+class VehicleFile(Struct):
+    """A file that has units of its own."""
+
+    step: float
+    stop: float
+    units: dict[str, _UnitEntry]
+    solver: Solver = "own"
+    coupling: Within | None = None
+    connections: tuple[Wire, ...] = ()
+    events: tuple[EventEntry, ...] = ()
+    tables: dict[str, TableEntry] = {}
+    constants: dict[str, Any] = {}
+    keep: tuple[str, ...] | None = None
+    resolutions: dict[str, Any] = {}
+    tuning: Tuning = {}
+    sweep: SweepEntry | None = None
+    checks: dict[str, Check] = {}
+    figures: dict[str, Figure] = {}
+    stops: dict[str, Check] = {}
+    start_from: StartFrom | None = None
+    save_at: tuple[float, ...] = ()
+
+
+def read(
+    path: Path, document: dict[str, Any], changes: Sequence[overlay.Change] = ()
+) -> tuple[VehicleFile, Path]:
+    """The file over its bases and under the changes, and the file that messages name for its vehicle."""
+    whole, file = _over_bases(path, document, _MOST_BASES)
+    if changes:
+        with at("--set"):
+            with at(str(path)):
+                whole = overlay.anchored(overlay.applied(whole, list(changes)), Path("--set"))
+            file = _changed_file(file, whole, path)
+    elif "base" in document and "sweep" in document and not _VEHICLE_KEYS & document.keys():
+        return file, toml_file.beside(path, document["base"])
+    return file, path
+
+
+def _over_bases(path: Path, document: dict[str, Any], most_bases: int) -> tuple[dict[str, Any], VehicleFile]:
+    overlay.anchored(document, path)
+    if "base" not in document:
+        return document, _vehicle_file(document, path)
+    with at(f"{path}: base"):
+        if not isinstance(document["base"], str):
+            raise Refused(f"must be a path in quotes, not {quoted(document['base'])}")
+        if not most_bases:
+            raise Refused(f"leads through more than {_MOST_BASES} files; see that no file is its own base")
+        base_path = toml_file.beside(path, document["base"])
+        base, file = _over_bases(base_path, toml_file.parse(base_path), most_bases - 1)
+        if file.sweep:
+            raise Refused(f"{base_path} has a sweep of its own")
+    with at(str(path)):
+        whole = overlay.applied(base, overlay.from_file(document))
+    return whole, _changed_file(file, whole, path)
+
+
+def _changed_file(before: VehicleFile, document: dict[str, Any], path: Path) -> VehicleFile:
+    file = _vehicle_file(document, path)
+    inherited = set(map(repr, before.connections))
+    with at(str(path)):
+        if any(repr(w) in inherited and max(w.delay_steps, w.sample_steps) > 1 for w in file.connections):
+            require_same_delays(replace(file, step=before.step), file.step)
+    return file
+
+
+def _vehicle_file(document: dict[str, Any], path: Path) -> VehicleFile:
+    file = toml_file.convert(sums.with_stand_ins(document), VehicleFile, path)
+    with at(str(path)):
+        file.connections = sums.as_terms(file.connections, document.get("connections", ()))
+    for number, keys in enumerate(document.get("connections", ()), 1):
+        with at(f"{path}: connection {number}"):
+            validation.require_one_form(keys)  # a Wire cannot tell `delay_steps = 1` from its default
+    return file
+
+
+def require_same_delays(file: VehicleFile, step_s: float) -> None:
+    """At another step than its vehicle's, a delay or a period that counts steps would last another time."""
+    for number, wire in numbered(file.connections if step_s != file.step else ()):
+        for old, new, count in (
+            ("delay_steps", "delay", wire.delay_steps),
+            ("sample_steps", "period", wire.sample_steps),
+        ):
+            if count > 1:
+                raise Refused(
+                    f"step = {step_s:g} would change the {new} of connection {number}, to {wire.target}; "
+                    f"give each delay and period in seconds, as {new} = {count * file.step:.12g} "
+                    f"for {old} = {count}"
+                )

@@ -1,0 +1,101 @@
+"""In a batch, scouts must pay for their CPU, and one loop finds that out for all."""
+
+import pytest
+from msgspec.structs import replace
+from support import toys
+from support.stepping import World
+
+from convoy.master.scouts import scouting
+from convoy.master.scouts.tries import WAITS, Tries, Try
+
+SUPPLIERS, TRIP_S = ["ash", "birch"], 0.06
+HELPED, BARELY_HELPED = 2000, 1
+
+
+@pytest.fixture(autouse=True)
+def short_windows(monkeypatch):
+    """Toys are slow."""
+    monkeypatch.setattr(scouting, "_WINDOW_BYTES", 128 * 24)
+
+
+def batch(runs, steps, memory, are_exports=False):
+    world = World()
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=1, round_trip_s=TRIP_S)
+    world.run(2)
+    interfaces = [replace(host.interface, model_exchange=are_exports) for host in world.hosts.values()]
+    scenario = toys.ring(SUPPLIERS, steps, memory=memory, delay_steps=1)
+    return world, [world.submit(scenario, interfaces, batch_runs=runs) for _ in range(runs)]
+
+
+def reasons(logs):
+    return [log.status().loops[0].scouts_off for log in logs]
+
+
+def passes_until_spent(gains, round_cpu_s):
+    """None if it never is. A plain round takes 1 ms of CPU."""
+    one = Try()
+    for passes, gain in enumerate(gains):
+        one.note_round(gain, 1.0, round_cpu_s, 1e-3)
+        if one.is_spent:
+            assert not one.has_paid or passes > 200
+            return passes
+    return None
+
+
+def test_the_more_cpu_scouts_take_the_more_they_must_gain():
+    assert passes_until_spent([2] * 5000, 3e-3) is None
+    assert passes_until_spent([2] * 5000, 40e-3) < 200
+    assert passes_until_spent([8] * 5000, 40e-3) is None
+
+
+def test_a_vehicle_that_stands_at_first_earns_its_scouts_little():
+    assert passes_until_spent([30] * 15 + [1] * 5000, 40e-3) < 150
+
+
+def test_scouts_that_have_paid_outlast_a_slow_start_and_a_stretch_of_ice():
+    assert passes_until_spent([1] * 50 + [30] * 1000 + [2] * 400 + [30] * 100, 40e-3) is None
+
+
+def test_failed_tries_grow_rare_and_end_once_they_have_lost_a_small_share():
+    tries, times_s = Tries(is_doubted=True), []
+    tries.add_loop(plain_cpu_s=1000)
+    for now_s in range(100_000):
+        if one := tries.begin(now_s):
+            assert not tries.begin(now_s)
+            while not one.is_spent:
+                one.note_round(1, 1, 0.05, 1e-3)
+            tries.end(one, now_s)
+            times_s.append(now_s)
+    assert times_s == [0, 8, 24, 56, 120, 248, 504, 1016]
+
+
+def test_a_loop_that_is_gone_does_not_keep_its_turn():
+    tries = Tries(is_doubted=True)
+    assert tries.begin(0.0) and not tries.begin(1.0) and tries.begin(4.0)
+
+
+def test_of_exports_that_scouts_cannot_help_only_one_run_tries_them():
+    world, logs = batch(4, 600, BARELY_HELPED, are_exports=True)
+    assert world.finish() < 1.03 * 600 * TRIP_S
+    assert reasons(logs).count(WAITS) == 3 and all(reasons(logs))
+    assert all(log.rows() == logs[0].rows() for log in logs)
+
+
+def test_once_scouts_have_paid_for_one_export_all_get_them():
+    world, logs = batch(4, 5000, HELPED, are_exports=True)
+    world.run(2)
+    assert reasons(logs).count(WAITS) == 3
+    world.run(4)
+    assert reasons(logs) == [None] * 4
+
+
+def test_other_loops_all_try_at_once_but_not_again():
+    world, logs = batch(4, 1500, BARELY_HELPED)
+    world.run(2)
+    assert reasons(logs) == [None] * 4
+    world.until(lambda: all(reasons(logs)))
+    world.run(1)
+    world.traffic.clear()
+    world.finish()
+    assert not world.traffic["Guess"]

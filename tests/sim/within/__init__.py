@@ -1,0 +1,1 @@
+"""The whole system, with runs that are coupled within a band."""

@@ -1,0 +1,1 @@
+"""The log simulator with many logs that have ended, so that faults strike their shelves."""
