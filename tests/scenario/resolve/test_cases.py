@@ -110,3 +110,18 @@ def test_so_does_a_case_whose_table_has_other_numbers(seed):
             assert quick == outcome(resolve, case, [model])
             accepted += len(resolved) == before
     assert accepted > 70
+
+
+@pytest.mark.parametrize("may_end", [False, True])
+def test_so_does_a_case_whose_arrays_have_other_sizes(may_end):  # bug 5200
+    sizes = tuple(Variable(name, "UInt64", start=2) for name in ("series", "parallel"))
+    cells = Variable("T", shape=(2, 2), cells=4, sized_by=("series", "parallel"))
+    models = [MODEL, replace(MODEL, name="pack", outputs=(cells,), parameters=(*PARAMETERS, *sizes))]
+    cases, plans = Cases(lambda scenario: (resolve(scenario, models), models)), set()
+    for series, parallel, mass in product([2, 3, 1], [3, 2], [1.0, 2.0]):
+        pack = Unit("ash/pack", {"series": series, "parallel": parallel, "mass": mass}, may_end=may_end)
+        case = Scenario("s", "s.toml", 1.0, 5.0, {"a": pack, "b": Unit("ash/m")}, (Wire("a.T[2,1]", "b.u"),))
+        quick = outcome(lambda case: cases.plan(case, (), lambda: case)[0], case)
+        assert quick == outcome(resolve, case, models)
+        plans.add(quick)
+    assert len(plans) == 10  # two of them refusals

@@ -25,7 +25,8 @@ class _Unit:
 
     def __init__(self, name: str, unit: Unit, entry: Entry, needs_units: bool, feeds: Iterable[Feed]) -> None:
         self._name, self._needs_units = name, needs_units
-        entry = entry.fitted(assign(name, unit, entry, entry.size_names).values, unit.may_end)
+        size_names = entry.size_names  # a fitted entry has none
+        entry = entry.fitted(assign(name, unit, entry, size_names).values, unit.may_end)
         self._assigned = assign(name, unit, entry)
         self._encoded = _encode((unit.parameters, unit.origins))
         is_plain = len(self._assigned.values) == len(unit.parameters)  # no two keys name one variable
@@ -35,7 +36,7 @@ class _Unit:
             key: part
             for part in parts
             if (key := part.whole.name) in unit.parameters
-            and key not in entry.size_names
+            and key not in size_names
             and part.whole.identity not in fed
             and _is_number(part.whole)
         }
