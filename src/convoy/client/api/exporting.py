@@ -2,7 +2,7 @@
 
 import functools
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
@@ -19,6 +19,8 @@ if TYPE_CHECKING:
     from convoy.client.results.result import Result
 
 T = TypeVar("T")
+
+_MOST_SILENCES = 3  # failed looks in succession, with no run read between them, that show all brokers are out
 
 
 class Exporting(Reading):
@@ -44,7 +46,13 @@ class Exporting(Reading):
         keep the others back: its entry has an `error`, and an earlier file in its place is set aside.
         """
         runs, output = self._within_reach(self.status(target)), Path(output)
-        attempts = _Attempts(self, runs, self._selecting(signals, start_s, stop_s, every, partial, inputs))
+        result_of = self._selecting(signals, start_s, stop_s, every, partial, inputs)
+
+        def look(ids: Container[str]) -> list[RunStatus]:
+            batch = self.status(runs[0].batch, brief=True)
+            return self._within_reach([run for run in batch if run.id in ids])
+
+        attempts = _Attempts(runs, result_of, look)
         if not partial:  # most of a large batch may wait, so these are not asked about again
             attempts.errors |= {run.id: lacks_rows(run) for run in runs if run.state == "queued"}
         if is_one_table(output, len(runs), format):
@@ -57,13 +65,18 @@ class _Attempts:
     """Tries each run's result, and keeps the errors."""
 
     def __init__(
-        self, client: Reading, runs: Sequence[RunStatus], result_of: Callable[[RunStatus], "Result"]
+        self,
+        runs: Sequence[RunStatus],
+        result_of: Callable[[RunStatus], "Result"],
+        look: Callable[[Container[str]], Sequence[RunStatus]],
     ) -> None:
+        """`look` gives the statuses of some runs, once those that are out of reach have been waited for."""
         self.runs = runs
         self.errors: dict[str, ConvoyError] = {}
-        self._client = client
-        self._result_of = result_of
+        self._result_of, self._look = result_of, look
         self._unreadable = _unreadable(runs)
+        self._looking = threading.Lock()
+        self._looks = self._silences = 0
 
     def attempt(self, run: RunStatus, use: Callable[["Result"], T]) -> T | None:
         if run.id in self.errors:
@@ -72,25 +85,37 @@ class _Attempts:
             self.errors[run.id] = Unavailable(self._unreadable[run.id])
             return None
         try:
-            return use(self._result_of(run))
+            found = use(self._result_of(run))
         except ConvoyError as error:
             self.fail(run.id, error)
-        return None
+            return None
+        self._silences = 0
+        return found
 
     def fail(self, run_id: str, error: ConvoyError) -> None:
         if stopping.is_set():
             raise error
         self.errors[run_id] = error
-        if isinstance(error, Unavailable) and len(self.runs) > 1:
-            self._look_again()
+        if isinstance(error, Unavailable):
+            looks = self._looks
+            with self._looking:
+                if looks == self._looks:  # threads that fail together share one
+                    self._look_again()
+                    self._looks += 1
 
     def _look_again(self) -> None:
         """Brokers have gone since the start. Without this, each of their runs would wait for them in turn."""
+        left = [run for run in self.runs if run.id not in self.errors and run.id not in self._unreadable]
+        if not left:
+            return
         try:
-            self._unreadable = _unreadable(self._client.status(self.runs[0].batch, brief=True))
+            self._unreadable |= _unreadable(self._look({run.id for run in left}))
+            self._silences = 0
         except ConvoyError as error:
-            reason = str(error).partition("\n")[0]
-            self._unreadable = {run.id: f"{run.name} ({run.id}) was not read: {reason}" for run in self.runs}
+            self._silences += 1
+            if self._silences >= _MOST_SILENCES:
+                reason = str(error).partition("\n")[0]
+                self._unreadable |= {run.id: f"{run.name} ({run.id}) was not read: {reason}" for run in left}
 
     def failure(self, run: RunStatus) -> Written:
         text = str(self.errors[run.id])
