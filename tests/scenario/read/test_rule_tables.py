@@ -56,3 +56,20 @@ def test_rules_that_read_no_table_need_none_of_its_files(tmp_path):
     text = vehicle('[tables.c]\nfile = "gone.csv"\n[checks.cool]\nsignal = "pack.T"\nmax = 0')
     (path := tmp_path / "later.toml").write_text(text)
     assert not RuleTables(path, load_rules(path))
+
+
+@pytest.mark.parametrize("depth", range(3))
+def test_a_constant_counts_in_whichever_base_it_stands(tmp_path, depth):  # bug 5202
+    limit = '[constants]\nlimit = "330 K"\n' + RULE.format("constants.limit")
+    found = plans(tmp_path, vehicle(limit))
+    for number, text in enumerate([vehicle(), f'base = "0.toml"\n{limit}', *['base = "{}.toml"'] * depth]):
+        (tmp_path / f"{number}.toml").write_text(text.format(number - 1))
+    for value, is_same in ("330 K", True), ("300 K", False):
+        assert fits(tmp_path, f'base = "{depth + 1}.toml"\nconstants.limit = "{value}"', found) == [is_same]
+
+
+def test_a_constant_that_the_variant_itself_adds_counts(tmp_path):  # bug 5202
+    rule = '[constants]\nlimit = "{} K"\n' + RULE.format("constants.limit")
+    (tmp_path / "car.toml").write_text(vehicle())
+    found = plans(tmp_path, vehicle(rule.format(330)))
+    assert fits(tmp_path, 'base = "car.toml"\n' + rule.format(300), found) == [False]

@@ -40,17 +40,19 @@ def load_all(paths: Iterable[Path], overlays: Iterable[str] = ()) -> list[Scenar
 
 def load_rules(path: Path) -> Rules:
     """The checks and figures of a scenario, of a sweep, or of a file that holds nothing else."""
-    document = toml_file.parse(path)
-    if "base" in document or "units" in document:
-        file, _ = vehicle_file.read(path, document)
-        rules = Rules(file.checks, file.figures)
-    else:
-        rules = toml_file.convert(document, Rules, path)
+    file = whole_file(path)
+    rules = Rules(file.checks, file.figures) if file else toml_file.read(path, Rules)
     if not rules:
         raise Refused(f"{path}: has no [checks.NAME] and no [figures.NAME]")
     with at(str(path)):
         checks.require_few(rules)
     return rules
+
+
+def whole_file(path: Path) -> vehicle_file.VehicleFile | None:
+    """A scenario's keys over all its bases. None for a file that holds only rules."""
+    document = toml_file.parse(path)
+    return vehicle_file.read(path, document)[0] if "base" in document or "units" in document else None
 
 
 def _load(path: Path, changes: Sequence[overlay.Change], tables_read: TablesRead) -> list[Scenario]:

@@ -8,13 +8,12 @@ from pathlib import Path
 
 import numpy as np
 
-from convoy.scenario.model import toml_file
-from convoy.scenario.model.definition import Scenario, Series
+from convoy.scenario.model.definition import CONSTANTS, Scenario, Series
 from convoy.scenario.model.plan import Heading, Plan, Table
 from convoy.scenario.model.rules import Rules
 from convoy.scenario.quantities import connectors
 from convoy.scenario.quantities.table_columns import heading_of, headings_of
-from convoy.scenario.read.file import load
+from convoy.scenario.read.file import load, whole_file
 
 
 class RuleTables:
@@ -51,10 +50,9 @@ class RuleTables:
 
 def _may_define(path: Path, signals: list[str]) -> bool:
     """So that rules which read only outputs need none of the files that their scenario names."""
-    document = toml_file.parse(path)
-    if "base" in document:
-        document = toml_file.parse(toml_file.beside(path, document["base"]))
-    names = {*document.get("tables", ()), *["constants"] * ("constants" in document)}
+    if not (file := whole_file(path)):
+        return False
+    names = {*file.tables, *[CONSTANTS] * bool(file.constants)}
     return any(signal.partition(".")[0] in names for signal in signals)
 
 
