@@ -341,7 +341,8 @@ def _digest(parcel: Parcel) -> bytes:
         # A struct that has grown beyond 15 fields is encoded with a longer header. As a dict, it is not.
         units, wires = msgspec.to_builtins((scenario.units, scenario.connections), builtin_types=[bytes])
         scenario = structs.replace(scenario, origin="", tables=tables, mentions={}, vehicle_units={})
-        scenario = structs.replace(scenario, units=units, connections=wires)
+        events = tuple(structs.replace(event, name=None) for event in scenario.events)
+        scenario = structs.replace(scenario, units=units, connections=wires, events=events, followers={})
         digest.update(msgspec.msgpack.encode((scenario, entry.shared)))
     for part in parts([numbers.size_bytes for numbers in parcel.tables], 16, 256 << 10):
         digest.update(msgspec.msgpack.encode(parcel.tables[part.start : part.stop]))

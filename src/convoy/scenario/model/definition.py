@@ -190,7 +190,8 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     stored: Stored | None = None  # if it repeats a plan
     events: tuple[Event, ...] = ()
     mentions: dict[str, tuple[str, ...]] = {}  # as a Series has them, by what a sheet's plain column sets
-    vehicle_units: dict[str, str] = {}  # of columns and constants that a sweep gives another; "" for none
+    followers: dict[str, str] = {}  # by UNIT.PARAMETER: the constant that it follows, if that has no unit
+    vehicle_units: dict[str, str] = {}  # of columns and constants that a later layer gives another, or ""
     date: int | None = None  # a repeated plan's, which a broker keeps unless it is too old for a model
     solver: Solver = "own"  # for each unit that can have it, and names none
     within: Within | None = None

@@ -41,6 +41,14 @@ def named(array: str, index: Index) -> str:
     return f"{array}[{','.join(map(str, index))}]" if index else array
 
 
+def is_within(name: str, other: str) -> bool:
+    """Whether the name stands for the same as the other, or for a part of that."""
+    if not name.startswith(other.partition("[")[0]):
+        return False
+    (array, index), (other_array, other_index) = split(name), split(other)
+    return array == other or (array == other_array and index[: len(other_index)] == other_index)
+
+
 def span(name: str, shape: tuple[int, ...], index: Index) -> slice:
     """The part's elements, row-major."""
     if len(index) > len(shape) or not all(1 <= i <= size for i, size in zip(index, shape, strict=False)):

@@ -4,6 +4,7 @@ import fnmatch
 import functools
 import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from typing import Any
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits
@@ -25,6 +26,13 @@ def matcher(patterns: tuple[str, ...]) -> Callable[[str], bool]:
         return plain.__contains__
     match = re.compile("|".join(map(_translated, wild))).match
     return lambda name: name in plain or bool(match(name))
+
+
+def make_way(table: dict[str, Any], pattern: str) -> None:
+    """For a new value, in a table whose last fitting pattern wins: a more general one must not follow."""
+    names = list(table)
+    if pattern in table and fits(pattern, names[names.index(pattern) + 1 :]):
+        del table[pattern]
 
 
 def require_affordable(patterns: Iterable[str], names: int) -> None:

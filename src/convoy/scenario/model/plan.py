@@ -239,6 +239,7 @@ class Event(Struct, frozen=True, omit_defaults=True):
     until: float | None = None
     set: Value = None
     add: Value = None
+    name: str | None = None
 
 
 class Ending(Struct, frozen=True):

@@ -12,7 +12,7 @@ from convoy.scenario.model.definition import (
     at,
 )
 from convoy.scenario.model.rules import Rules
-from convoy.scenario.read import overlay, sweep, vehicle_file
+from convoy.scenario.read import overlay, reach, sweep, vehicle_file
 from convoy.scenario.read.sweep import Case
 from convoy.scenario.read.vehicle import TablesRead, Vehicle
 from convoy.scenario.resolve import checks
@@ -31,10 +31,17 @@ def load_all(paths: Iterable[Path], overlays: Iterable[str] = ()) -> list[Scenar
     changes = overlay.from_texts(overlays)
     scenarios: list[Scenario] = []
     tables_read: TablesRead = {}
+    idle: list[dict[overlay.Key, str]] = []
     for path in paths:
-        scenarios += _load(path, changes, tables_read)
+        cases, unreached = _load(path, changes, tables_read)
+        scenarios += cases
+        idle.append(unreached)
         with at(str(path)):
             limits.require(len(scenarios), limits.SCENARIOS, "scenarios in a batch")
+    for unreached in idle:
+        for key, why in unreached.items():
+            if not changes or all(key in each for each in idle):  # a --set may serve only some files
+                raise Refused(f"--set: {why}" if changes else why)
     return scenarios
 
 
@@ -52,35 +59,45 @@ def load_rules(path: Path) -> Rules:
 def whole_file(path: Path) -> vehicle_file.VehicleFile | None:
     """A scenario's keys over all its bases. None for a file that holds only rules."""
     document = toml_file.parse(path)
-    return vehicle_file.read(path, document)[0] if "base" in document or "units" in document else None
+    if "base" not in document and "units" not in document:
+        return None
+    layers, _ = vehicle_file.read(path, document)
+    return layers[-1].file
 
 
-def _load(path: Path, changes: Sequence[overlay.Change], tables_read: TablesRead) -> list[Scenario]:
+def _load(
+    path: Path, changes: Sequence[overlay.Change], tables_read: TablesRead
+) -> tuple[list[Scenario], dict[overlay.Key, str]]:
+    """Its scenarios, and those changes of its last layer that reach none of them, each with the reason."""
     if path.suffix.lower() in (".ssp", ".ssd"):
         raise Refused(f"{path}: is an SSP file; make a scenario of it with convoy import")
     name = path.stem if path.suffix.lower() == ".toml" else path.name
-    file, vehicle_path = vehicle_file.read(path, toml_file.parse(path), changes)
+    layers, vehicle_path = vehicle_file.read(path, toml_file.parse(path), changes)
     with nullcontext() if vehicle_path == path else at(f"{path}: base"):
-        vehicle = Vehicle(file, vehicle_path, tables_read)
-    if file.sweep is None:
-        return [vehicle.scenario(Case(name, str(path), ()))]
-    keys = sweep.Keys(file.units, file.tables, vehicle.constants, [e.name for e in file.events if e.name])
-    cases = sweep.cases(file.sweep, keys, name, path)
-    for text in (".".join(change.key) for change in changes):
-        key = keys.find(text.removeprefix("units.").removeprefix("tables."))
-        if key and all(any(setting.key == key for setting in case.settings) for case in cases):
-            raise Refused(f"--set: {path}: every case sets {text} itself; change the sweep, or remove that")
-    vehicle.file_labels = _file_labels({s.value for c in cases for s in c.settings if s.key.kind == "file"})
-    # A fault may lie in the case or in the vehicle, so a message names both.
-    prefix = f"{vehicle.path} with "
-    scenarios = [
-        vehicle.scenario(
-            c if c.origin.startswith(f"{vehicle.path}:") else c._replace(origin=prefix + c.origin)
+        vehicle = Vehicle(layers, vehicle_path, tables_read)
+    file, cases = layers[-1].file, [Case(name, str(path), ())]
+    if file.sweep is not None:
+        keys = sweep.Keys(file.units, file.tables, vehicle.constants, [e.name for e in file.events if e.name])
+        # A fault may lie in the case or in the vehicle, so a message names both.
+        cases = [
+            c
+            if c.origin.startswith(f"{vehicle.path}:")
+            else c._replace(origin=f"{vehicle.path} with {c.origin}")
+            for c in sweep.cases(file.sweep, keys, name, path)
+        ]
+        if changes:
+            with at(f"--set: {path}"):
+                reach.require_unswept(layers[-1], cases)
+        vehicle.reach.require_of_sweep(cases)
+        vehicle.file_labels = _file_labels(
+            {s.value for c in cases for s in c.settings if s.key.kind == "file"}
         )
-        for c in cases
-    ]
-    vehicle.require_one_unit(scenarios)
-    return scenarios
+    scenarios = [vehicle.scenario(case) for case in cases]
+    if file.sweep is not None:
+        vehicle.require_one_unit(scenarios)
+    is_changed_last = changes or (len(layers) > 1 and file.sweep is None)
+    idle = vehicle.reach.idle_changes(layers, cases) if is_changed_last else {}
+    return scenarios, {key: f"{path}: {why}" for key, why in idle.items()}
 
 
 def _file_labels(paths: set[Path]) -> dict[Path, str]:

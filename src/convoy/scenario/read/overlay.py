@@ -2,17 +2,20 @@
 
 Each is first turned into a list of changes: a key, and the value that it gets. The key `remove` lists keys
 to delete. In a key, a connection goes by its `to` and an event by its `name`, as in `events.dip.at`.
+
+A change replaces all that describes the same thing, however that is spelled: an array its elements, and a
+connection's resolution the one in `[tuning]`.
 """
 
 import copy
 import re
 import tomllib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario.model import own_models, raw_values, toml_file
+from convoy.scenario.model import elements, own_models, patterns, raw_values, toml_file
 from convoy.scenario.model.definition import CONSTANTS, at
 from convoy.text import quoted, suggestion
 
@@ -25,6 +28,14 @@ _SOURCES = {"connections": "from", "events": "input"} | dict.fromkeys(
 )
 _NEEDED = _SOURCES | {"units": "model", "tables": "file"}
 _RIVALS = [{"delay", "delay_steps"}, {"period", "sample_steps"}, {"set", "add"}, {"signal", "expression"}]
+_REPLACED_WHOLE = ("resolutions", "tuning", "sweep")
+_TUNED = {
+    ("units", "step"): "step",
+    ("connections", "resolution"): "resolution",
+    ("connections", "period"): "period",
+    ("connections", "sample_steps"): "period",
+}
+_TEXTS = {"units": ("version",), "tables": ("file", "sheet", "time"), "sweep": ("cases", "sheet")}
 _DEEPEST = 32
 
 
@@ -32,7 +43,7 @@ class Change(NamedTuple):
     """A key and its new value."""
 
     key: Key
-    value: Any
+    value: Any  # None for a variant's empty table
 
 
 def from_texts(texts: Iterable[str]) -> list[Change]:
@@ -49,7 +60,9 @@ def from_texts(texts: Iterable[str]) -> list[Change]:
                 if written[0] in "[{\"'":
                     raise Refused("its value is not valid TOML; check its brackets and quotes") from None
                 value = written
-            changes.append(Change(_key(key), value))
+            parts = _key(key)
+            takes_text = parts[-1] in _TEXTS.get(parts[0], ()) and len(parts) == 3 - (parts[0] == "sweep")
+            changes.append(Change(parts, written if takes_text and type(value) in (int, float) else value))
     return changes
 
 
@@ -57,13 +70,13 @@ def from_file(document: Document) -> list[Change]:
     """Of a file with `base`. An entry that names its source is whole, and replaces the base's."""
     changes: list[Change] = []
     for section, value in document.items():
-        if section in _NAMED_BY and isinstance(value, list):
+        if section in _NAMED_BY and isinstance(value, list) and value:
             value = _by_name(section, value, "variant")
-        if section in _SOURCES and isinstance(value, dict):
+        if section in _SOURCES and isinstance(value, dict) and value:
             for name, entry in value.items():
-                is_whole = isinstance(entry, dict) and _has(entry, _SOURCES[section])
-                changes += [Change((section, name), entry)] if is_whole else _leaves((section, name), entry)
-        elif section in ("resolutions", "tuning", "sweep"):
+                key = (section, name)
+                changes += [Change(key, entry)] if _is_whole(key, entry) else _leaves(key, entry)
+        elif _is_whole((section,), value):
             changes.append(Change((section,), value))
         elif section != "base":
             changes += _leaves((section,), value)
@@ -83,22 +96,29 @@ def anchored(document: Document, path: Path) -> Document:
     return document
 
 
-def applied(base: Document, changes: list[Change]) -> Document:
-    """A changed copy of a valid document. Removals come first, and a later change wins."""
+def applied(base: Document, changes: Sequence[Change]) -> tuple[Document, set[Key]]:
+    """A changed copy of a valid document, and the keys that were set or removed in it.
+
+    Removals come first, and a later change wins.
+    """
     document = copy.deepcopy(base)
     for section in _NAMED_BY:
         document[section] = _by_name(section, document.get(section, []), "base")
     before = {section: list(document.get(section, ())) for section in (*_NEEDED, CONSTANTS)}
     before[CONSTANTS] = list(raw_values.flattened(document.get(CONSTANTS, {})))
+    removed = set()
     for value in (value for key, value in changes if key == ("remove",)):
         for text in value if isinstance(value, list) else [value]:
             with at(f"remove: {quoted(text)}"):
-                holder, name = _holder(document, _key(str(text)))
+                holder, name = _holder(document, key := _key(str(text)))
                 if name not in holder:
                     raise Refused(f"there is no {quoted(name)}{suggestion(name, holder)}")
                 del holder[name]
+                removed.add(key)
+    changes = [part for each in changes if each.key != ("remove",) for part in _spelled_out(document, each)]
     given = {key for key, _ in changes}
-    for key, value in (each for each in changes if each.key != ("remove",)):
+    _untune(document, [*removed, *(leaf.key for each in changes for leaf in _leaves(*each))])
+    for key, value in changes:
         with at(".".join(key)):
             _assign(document, key, copy.deepcopy(value), given)
     _require_whole_entries(document, before)
@@ -110,7 +130,45 @@ def applied(base: Document, changes: list[Change]) -> Document:
             if name not in before[section] or not _touches(entry, gone)
         ]
     _require_used_constants(document, before[CONSTANTS])
-    return document
+    return document, given | removed
+
+
+def spelled(key: Key) -> str:
+    """As TOML has it."""
+    return ".".join(part if re.fullmatch(r"[\w-]+", part, re.ASCII) else quoted(part) for part in key)
+
+
+def _is_whole(key: Key, value: object) -> bool:
+    if len(key) == 2 and key[0] in _SOURCES:
+        return isinstance(value, dict) and _has(value, _SOURCES[key[0]])
+    return len(key) == 1 and key[0] in _REPLACED_WHOLE
+
+
+def _spelled_out(document: Document, change: Change) -> list[Change]:
+    """A table could be meant to add to the earlier one, or to replace it. Both must come to the same."""
+    key, value = change
+    if len(key) == 1 and key[0] in _NAMED_BY and isinstance(value, list):
+        with at(key[0]):
+            return [Change(key, _by_name(key[0], value, "new"))]
+    if _is_whole(key, value) or not (value is None or (value and isinstance(value, dict))):
+        return [change]
+    leaves = [each for each in _leaves(key, value) if each.value is not None]
+    new = {each.key for each in leaves}
+    for old, earlier in _leaves(key[:1], document.get(key[0])):
+        if old[: len(key)] == key and old not in new and earlier is not None:
+            keeping = "set each key by itself" if value else "delete the empty table"
+            raise Refused(
+                f"{spelled(key)}: may keep or drop the earlier {spelled(old)}; to keep it, {keeping}, and "
+                f"to drop all that is there, add remove = {quoted(spelled(key))}"
+            )
+    return leaves
+
+
+def _untune(document: Document, keys: Iterable[Key]) -> None:
+    """An earlier `[tuning]` no longer stands in for these."""
+    for section, name, key in (each for each in keys if len(each) == 3):
+        if (section, key) in _TUNED:
+            document.get("tuning", {}).get(name, {}).pop(_TUNED[section, key], None)
 
 
 def _key(text: str) -> Key:
@@ -124,11 +182,24 @@ def _key(text: str) -> Key:
 
 
 def _leaves(key: Key, value: object) -> Iterator[Change]:
-    if isinstance(value, dict) and len(key) < _DEEPEST:
+    if not isinstance(value, dict) or len(key) >= _DEEPEST:
+        yield Change(_joined(key), value)
+    elif not value:
+        yield Change(_joined(key), None)
+    else:
         for name, each in value.items():
             yield from _leaves((*key, name), each)
-    else:
-        yield Change(key, value)
+
+
+def _joined(key: Key) -> Key:
+    """`"a.b"` and `a.b` are one parameter or constant."""
+    depth = next((depth for depth in range(1, len(key)) if _is_flat(key[:depth])), None)
+    return (*key[:depth], ".".join(key[depth:])) if depth else key
+
+
+def _is_flat(table: Key) -> bool:
+    is_parameters = table[0] == "units" and table[2:] == ("parameters",)
+    return is_parameters or table in ((CONSTANTS,), ("resolutions",), ("sweep", "grid"))
 
 
 def _by_name(section: str, entries: list[Any], layer: str) -> Document:
@@ -146,16 +217,13 @@ def _by_name(section: str, entries: list[Any], layer: str) -> Document:
 
 
 def _holder(document: Document, key: Key) -> tuple[Document, str]:
-    """The table that holds a key, and its name there. `"a.b"` and `a.b` are one parameter or constant."""
+    """The table that holds a key, and its name there."""
     holder = document
     for depth, name in enumerate(key[:-1], 1):
         if not isinstance(inner := holder.setdefault(name, {}), dict):
             raise Refused(f"{quoted(name)} is no table; set it as a whole")
-        place = key[:depth]
-        is_parameters = place[0] == "units" and place[2:] == ("parameters",)
-        if is_parameters or place in ((CONSTANTS,), ("resolutions",), ("sweep", "grid")):
-            holder[name] = raw_values.flattened(inner)
-            return holder[name], ".".join(key[depth:])
+        if _is_flat(key[:depth]):
+            inner = holder[name] = raw_values.flattened(inner)
         holder = inner
     return holder, key[-1]
 
@@ -164,12 +232,14 @@ def _assign(document: Document, key: Key, value: object, given: set[Key]) -> Non
     """Also drops what the new value outdates, unless that is among the `given` keys."""
     holder, name = _holder(document, key)
     outdated: set[str] = set()
-    if len(key) == 1 and name in _NAMED_BY and isinstance(value, list):
-        value = _by_name(name, value, "new")
-    elif len(key) == 3 and key[0] in _SOURCES:
+    if len(key) == 3 and key[0] in _SOURCES:
         outdated = next((pair - {name} for pair in _RIVALS if name in pair), set())
     elif key[0] == "units" and key[2:] == ("model",) and holder.get(name) != value:
         outdated = {"version"}
+    elif key[0] == "units" and key[2:-1] == ("parameters",):
+        outdated = {other for other in holder if other != name and elements.is_within(other, name)}
+    elif key[:-1] == ("resolutions",):
+        patterns.make_way(holder, name)
     for other in outdated:
         if (*key[:-1], other) not in given:
             holder.pop(other, None)

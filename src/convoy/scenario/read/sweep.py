@@ -152,6 +152,8 @@ class Keys:
     def get(self, text: str) -> Key:
         if key := self.find(text):
             return key
+        if text.startswith(("units.", "tables.")) and self.find(text.partition(".")[2]):
+            raise Refused(f"cannot set {quoted(text)}; did you mean {quoted(text.partition('.')[2])}?")
         rest = text.partition(".")[2] or "model"
         known = ["stop", "step", *(f"{t}.file" for t in self._tables), *(f"{u}.{rest}" for u in self._units)]
         raise Refused(
@@ -359,7 +361,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
                 if entry.units == "inputs" and not unit:
                     text = stated_units.unread(over, place)
                     stated_units.refuse_inputs(sheet.header.cells[place], _spelled(key), text)
-                    if words and key.kind in ("parameter", "constant"):
+                    if words and key.kind in ("parameter", "constant", "event") and not _is_time(key):
                         mentions[_spelled(key)] = words
     return found
 
@@ -395,9 +397,13 @@ def _allow_plain(sheet: spreadsheet.Sheet, key: Key, columns: _Settings, units: 
     if key.kind == "resolution" and units != "inputs":
         raise Refused('a resolution is in its input\'s unit; if these are, add units = "inputs" to [sweep]')
     if key.kind == "event" and not _is_time(key) and units != "inputs":
-        raise Refused('an event is in its input\'s unit; if these are, add units = "inputs" to [sweep]')
+        raise Refused(
+            f"states no unit; add {unit_words.line_to_add(_spelled(key), 'UNIT')} to [sweep], or "
+            'units = "inputs" if these are in the input\'s'
+        )
     if _is_time(key) and (named := time_columns.other_unit_named(sheet, columns)):
-        raise Refused(f'{named} may be its unit; state that, as with units.{_spelled(key)} = "s" in [sweep]')
+        line = unit_words.line_to_add(_spelled(key), "s")
+        raise Refused(f"{named} may be its unit; state that, as with {line} in [sweep]")
 
 
 def _is_units(

@@ -16,7 +16,7 @@ from convoy.scenario.model import limits
 from convoy.scenario.model.definition import Series, at
 from convoy.scenario.model.interface import Value
 from convoy.scenario.model.parameters import SPACED_QUANTITY
-from convoy.scenario.read.sheets import spreadsheet
+from convoy.scenario.read.sheets import cell_range, spreadsheet
 from convoy.scenario.read.tables import table_block
 from convoy.scenario.read.tables.entry import TableEntry
 from convoy.text import quoted
@@ -24,9 +24,15 @@ from convoy.text import quoted
 _MDF_SUFFIXES = (".mf4", ".mdf")
 
 
-def read(entry: TableEntry, columns: tuple[str, ...], step_s: float | None = None) -> Series:
+def read(
+    entry: TableEntry,
+    columns: tuple[str, ...],
+    step_s: float | None = None,
+    *,
+    range_is_inherited: bool = False,
+) -> Series:
     """The named columns over time. The run's step only lets a refusal of its times name their line."""
-    series = _read(entry, columns, step_s)
+    series = _read(entry, columns, step_s, range_is_inherited)
     return _shifted(series, Decimal(repr(entry.start))) if entry.start else series
 
 
@@ -46,7 +52,9 @@ def _shifted(series: Series, start_s: Decimal) -> Series:
     )
 
 
-def _read(entry: TableEntry, columns: tuple[str, ...], step_s: float | None) -> Series:
+def _read(
+    entry: TableEntry, columns: tuple[str, ...], step_s: float | None, range_is_inherited: bool
+) -> Series:
     is_mdf, is_mat = _is_mdf(entry.file), entry.file.suffix.lower() == ".mat"
     for key, value in ("sheet", entry.sheet), ("range", entry.range):
         if value is not None and (is_mdf or is_mat):
@@ -64,7 +72,25 @@ def _read(entry: TableEntry, columns: tuple[str, ...], step_s: float | None) -> 
     else:
         sheet, entry = _sheet(entry, columns)
     with at(str(entry.file)):
+        if range_is_inherited:
+            _require_uncut(sheet, entry.range)
         return sheet_table.read(sheet, entry, columns, step_s)
+
+
+def _require_uncut(sheet: spreadsheet.Sheet, within: str | None) -> None:
+    """A text where the samples have a number shows that something else starts below the range."""
+    if not sheet.below:
+        return
+    from convoy.scenario.read.tables.numerals import starts_number
+
+    pairs = zip(sheet.rows[-1].cells, sheet.below.cells, strict=False)
+    cells = [cell for last, cell in pairs if cell and starts_number(last)]
+    if cells and all(map(starts_number, cells)):
+        open_ended = cell_range.line_to_add(cell_range.parse(within).columns, sheet.header.line)
+        raise Refused(
+            f"line {sheet.below.line}: samples go on below range = {quoted(within)}, which was written for "
+            f"another sheet; use {open_ended}, or give this one its own range, in a variant or by --set"
+        )
 
 
 def units(entry: TableEntry, columns: tuple[str, ...]) -> dict[str, str | None]:

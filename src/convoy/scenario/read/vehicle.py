@@ -1,16 +1,17 @@
-"""Makes a scenario of a file's keys for each case of its sweep. Refuses a case that changes nothing."""
+"""Makes a scenario of a file's keys for each case of its sweep."""
 
+import os
 import struct
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model import limits, patterns, raw_values, tuning, validation
+from convoy.scenario.model import limits, raw_values, tuning, validation
 from convoy.scenario.model.definition import (
     CONSTANTS,
-    Event,
     Origin,
     Scenario,
     Series,
@@ -20,24 +21,28 @@ from convoy.scenario.model.definition import (
 )
 from convoy.scenario.model.rules import Rules
 from convoy.scenario.quantities import connectors
-from convoy.scenario.read import sweep, table_file
+from convoy.scenario.read import inherited, reach, table_file
 from convoy.scenario.read.sweep import Case, Key, Setting
 from convoy.scenario.read.tables.entry import TableEntry, by_name
-from convoy.scenario.read.vehicle_file import EventEntry, VehicleFile, require_same_delays
+from convoy.scenario.read.vehicle_file import Layer, VehicleFile, require_same_delays
 from convoy.scenario.resolve import checks
 from convoy.text import quoted
 
 _TIME_OF_DAY_S = 3600.0  # a table that starts earlier may just hold an event that a short run never reaches
 _MOST_CHECKED = 1000
-TablesRead = dict[tuple[str, tuple[str, ...], float], Series]  # by an entry's text, columns and step
+TablesRead = dict[tuple[str, tuple[str, ...], float, bool], Series]  # by all that `table_file.read` takes
 
 
 class Vehicle:
     """A file's units and wiring, which its cases share."""
 
-    def __init__(self, file: VehicleFile, path: Path, tables_read: TablesRead) -> None:
+    def __init__(self, layers: Sequence[Layer], path: Path, tables_read: TablesRead) -> None:
         self.path = path
-        self._file = file
+        self._file = file = layers[-1].file
+        self._ranged = {name: inherited.ranged(layers, name) for name, t in file.tables.items() if t.range}
+        self._readings: dict[str, dict[tuple[int, str], VehicleFile]] = {}  # see `inherited.readings`
+        for signal, old, old_signal in inherited.readings(layers) if len(layers) > 1 else ():
+            self._readings.setdefault(signal, {})[id(old), old_signal] = old
         self._tables_read = tables_read
         self._units: dict[str, Unit] = {}
         with at(f"{path}: {CONSTANTS}"):
@@ -61,19 +66,18 @@ class Vehicle:
         with at(str(path)):
             self._units, file.connections = tuning.changed(self._units, file.connections, file.tuning)
         self.file_labels: dict[Path, str] = {}  # of the tables that a sweep chooses
-        self._own_units: dict[str, dict[str, str | None]] = {}  # by table and column
-        self._effective_patterns: set[str] = set()
+        self._units_read: dict[tuple[int, str], dict[str, str | None]] = {}  # by layer, table and column
         self._checked: dict[str, Scenario] = {}  # by all that a case sets but parameters
         wired: dict[str, dict[str, None]] = {name: {} for name in file.tables}
         self._rules = Rules(file.checks, file.figures)
         kept = (name for name in file.keep or () if "*" not in name and "?" not in name)
         shown = [*self._rules.signals(), *kept]
-        self._shown = set(shown)
         for signal in (*(wire.source for wire in file.connections), *shown):
             producer, _, column = signal.partition(".")
             if producer in wired:
                 wired[producer][column] = None
         self._columns = {name: tuple(columns) for name, columns in wired.items()}
+        self.reach = reach.Reach(file, self._followers, self._columns, set(shown))
         with at(str(path)):
             checks.require_few(self._rules)
             limits.require(len(file.tables), limits.TABLES, "tables")
@@ -91,12 +95,13 @@ class Vehicle:
             validation.check_run_name(case.name)
         except Refused as error:
             raise placed(case.origin, error) from None
-        fed, mentions = [], case.mentions
-        for setting in (each for each in others if each.key.kind == "constant"):
-            for key in self._followers.get(setting.key.parameter, ()):
-                fed.append(setting._replace(key=key))
-                if words := case.mentions.get(f"{CONSTANTS}.{setting.key.parameter}"):
-                    mentions = {f"{key.owner}.{key.parameter}": words} | mentions
+        fed, plain = [], {}
+        swept = {each.key.parameter: each for each in others if each.key.kind == "constant"}
+        for name, followers in self._followers.items():
+            for key in (each for each in followers if not reach.sets(case, each)):
+                fed += [swept[name]._replace(key=key)] if name in swept else []
+                if not isinstance(swept[name].value if name in swept else self.constants[name], str):
+                    plain[f"{key.owner}.{key.parameter}"] = name
         return replace(
             common,
             name=case.name,
@@ -106,7 +111,8 @@ class Vehicle:
             resolutions={**common.resolutions},
             labels=case.labels | common.labels,
             seeming_labels=case.seeming_labels,
-            mentions=mentions,
+            mentions=case.mentions,
+            followers=plain,
         )
 
     def _without_parameters(self, case: Case) -> Scenario:
@@ -114,11 +120,7 @@ class Vehicle:
         times_s = {"step": file.step, "stop": file.stop}
         units, entries, constants = dict(self._units), dict(file.tables), dict(self.constants)
         as_inputs = []
-        stop_s = next((each.value for each in case.settings if each.key.kind == "stop"), file.stop)
-        with at(case.origin):
-            events = _events(file.events, case.settings)
-        with at(f"{case.origin}: resolutions"):
-            resolutions = raw_values.flattened(file.resolutions)
+        events, resolutions = file.events_in(case), file.resolutions_in(case)
         # Models come first, so that a case's own pin outlasts its change of model.
         for (kind, owner, parameter), value, spelled, unstated in sorted(
             case.settings, key=lambda setting: setting.key.kind != "model"
@@ -126,30 +128,11 @@ class Vehicle:
             if kind in times_s:
                 times_s[kind] = value
             elif kind == "constant":
-                is_read = self._is_read(f"{CONSTANTS}.{parameter}", stop_s, events)
-                if not is_read and parameter not in self._followers:
-                    raise Refused(
-                        f"{case.origin}: {CONSTANTS}.{parameter} would change nothing, as it reaches no "
-                        "input, check or figure; connect it, or if it is for later checks, name it in keep"
-                    )
                 constants[parameter] = value
                 has_unit = any(map(table_file.unit_of_constant, (value, self.constants[parameter])))
                 if spelled is not None and not (unstated or has_unit):
                     as_inputs.append(parameter)
-            elif kind == "resolution":
-                with at(case.origin):
-                    self._require_effect(parameter)
-                if patterns.fits(parameter, self._later_patterns(parameter)):
-                    del resolutions[parameter]  # it goes last, or a more general one would always win
-                resolutions[parameter] = value
             elif kind == "file":
-                if not any(
-                    self._is_read(f"{owner}.{column}", stop_s, events) for column in self._columns[owner]
-                ):
-                    raise Refused(
-                        f"{case.origin}: {owner}.file would change nothing, as no column reaches an input, "
-                        f"check or figure; connect one with from = {quoted(owner + '.COLUMN')}"
-                    )
                 entries[owner] = replace(entries[owner], file=value)
             elif kind == "unit":
                 if (column := parameter.removeprefix("units.")) not in self._columns[owner]:
@@ -209,26 +192,31 @@ class Vehicle:
         changed = {}
         for name, table in tables.items():
             for column, unit in zip(table.columns, table.column_units, strict=True):
-                own = self._units_of(name).setdefault(column, unit)
-                if not unit or own == unit:
-                    continue
-                if connectors.differ(unit, own) if own else unit not in connectors.NO_UNITS:
-                    changed[f"{name}.{column}"] = own or ""
+                meant = [self._units_in(self._file, name).setdefault(column, unit)]
+                for (_, signal), old in self._readings.get(f"{name}.{column}", {}).items():
+                    producer, _, old_column = signal.partition(".")
+                    meant.append(self._units_in(old, producer).get(old_column, unit))
+                for own in (each for each in meant if unit and each != unit):
+                    if connectors.differ(unit, own) if unit and own else unit not in connectors.NO_UNITS:
+                        changed[f"{name}.{column}"] = own or ""
         return changed
 
-    def _units_of(self, name: str) -> dict[str, str | None]:
-        """Of the constants or of a table's columns, as the vehicle gives them without its sweep."""
-        if name not in self._own_units:
-            units = self._own_units[name] = {}
-            if name in self._file.tables:
-                try:
-                    table = self._table(name, self._file.tables[name], self._file.step)
+    def _units_in(self, file: VehicleFile, name: str) -> dict[str, str | None]:
+        """Of the constants or of a table's columns, as a layer gives them without any sweep."""
+        if (id(file), name) not in self._units_read:
+            units = self._units_read[id(file), name] = {}
+            if name in file.tables:
+                with suppress(Refused):  # a file that is replaced need not suit what comes later
+                    table = self._table(name, file.tables[name], self._file.step)
                     units.update(zip(table.columns, table.column_units, strict=True))
-                except Refused:  # a file that every case replaces need not suit the sweep
-                    units.update(table_file.units(self._file.tables[name], self._columns[name]))
-            else:
-                units.update((key, table_file.unit_of_constant(each)) for key, each in self.constants.items())
-        return self._own_units[name]
+                earlier = (signal.partition(".") for each in self._readings.values() for _, signal in each)
+                wanted = {*self._columns.get(name, ()), *(c for table, _, c in earlier if table == name)}
+                if lacking := tuple(sorted(wanted - units.keys())):
+                    units.update(table_file.units(file.tables[name], lacking))
+            elif name == CONSTANTS:
+                values = raw_values.flattened(file.constants)
+                units.update((key, table_file.unit_of_constant(each)) for key, each in values.items())
+        return self._units_read[id(file), name]
 
     def require_one_unit(self, cases: list[Scenario]) -> None:
         """A connection that does not convert is right for only one unit of the column that it reads."""
@@ -260,67 +248,16 @@ class Vehicle:
                             "one unit, or a sweep for each"
                         )
 
-    def _is_read(self, column: str, stop_s: float, events: Sequence[Event]) -> bool:
-        """Of a table or of the constants. Events that last all through a run hide a connection."""
-        kept = (each for each in self._file.keep or () if each.startswith(f"{column.partition('.')[0]}."))
-        targets = (
-            wire.target for wire in self._file.connections if wire.source == column and wire.factor != 0
-        )
-        is_fed = any(not self._is_hidden(each, stop_s, events) for each in targets)
-        return is_fed or column in self._shown or patterns.fits(column, kept)
-
-    def _is_hidden(self, target: str, stop_s: float, all_events: Sequence[Event]) -> bool:
-        events = (each for each in all_events if each.input == target and each.add is None)
-        spans = [(each.at, stop_s if each.until is None else each.until) for each in events]
-        return bool(spans) and validation.covers(spans, stop_s)
-
-    def _require_effect(self, pattern: str) -> None:
-        """Of a pattern whose resolution a sweep sets."""
-        if pattern not in self._effective_patterns:
-            wires = [wire for wire in self._file.connections if patterns.fits(wire.target, [pattern])]
-            if wires and all(wire.resolution is not None for wire in wires):
-                raise Refused(
-                    f"resolutions: {quoted(pattern)} would change nothing, as the connection to "
-                    f"{wires[0].target} has a resolution of its own; move that to [resolutions]"
-                )
-            later = self._later_patterns(pattern)
-            is_hidden = all(w.resolution is not None or patterns.fits(w.target, later) for w in wires)
-            if wires and is_hidden and not patterns.fits(pattern, later):
-                raise Refused(
-                    f"resolutions: {quoted(pattern)} would change nothing, as later entries fit all its "
-                    "inputs; sweep those, or put it after them"
-                )
-            self._effective_patterns.add(pattern)
-
-    def _later_patterns(self, pattern: str) -> list[str]:
-        """Those that follow it in the vehicle's `[resolutions]`, and so win over it."""
-        own = list(raw_values.flattened(self._file.resolutions))
-        return own[own.index(pattern) + 1 :] if pattern in own else []
-
     def _table(self, name: str, entry: TableEntry, step_s: float) -> Series:
-        key = (repr(entry), self._columns[name], step_s)
+        columns, ranged = self._columns.get(name, ()), self._ranged.get(name, entry)
+        is_other = ranged.sheet != entry.sheet or os.path.abspath(ranged.file) != os.path.abspath(entry.file)
+        key = (repr(entry), columns, step_s, is_other)
         with at(f"tables.{name}"):
-            if not self._columns[name]:
+            if not columns:
                 raise Refused(f"no connection reads it; add one with from = {quoted(name + '.COLUMN')}")
             if key not in self._tables_read:
-                self._tables_read[key] = table_file.read(entry, self._columns[name], step_s)
+                self._tables_read[key] = table_file.read(entry, columns, step_s, range_is_inherited=is_other)
         return self._tables_read[key]
-
-
-def _events(entries: Iterable[EventEntry], settings: Iterable[Setting] = ()) -> tuple[Event, ...]:
-    swept = {each.key.parameter: each.value for each in settings if each.key.kind == "event"}
-    events, names = [], set()
-    for number, entry in enumerate(entries, 1):
-        own = {key: swept.get(f"{entry.name}.{key}", getattr(entry, key)) for key in sweep.EVENT_KEYS}
-        with at(f"event {number}"):
-            if entry.name in names:
-                raise Refused(f"an earlier one has name = {quoted(entry.name)} too; rename one")
-            names |= {entry.name} - {None}
-            for key in ("at", "until"):
-                with at(key):
-                    own[key] = sweep.seconds(own[key]) if isinstance(own[key], str) else own[key]
-        events.append(Event(entry.input, **own))
-    return tuple(events)
 
 
 def _with_parameters(common: dict[str, Unit], settings: Iterable[Setting]) -> dict[str, Unit]:

@@ -2,14 +2,15 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model import toml_file, validation
+from convoy.scenario.model import patterns, raw_values, toml_file, validation
 from convoy.scenario.model.definition import (
+    Event,
     StartFrom,
     Wire,
     at,
@@ -20,8 +21,8 @@ from convoy.scenario.model.rules import Check, Figure
 from convoy.scenario.model.solvers import Solver
 from convoy.scenario.model.tuning import Tuning
 from convoy.scenario.model.within import Within
-from convoy.scenario.read import overlay, sums
-from convoy.scenario.read.sweep import SweepEntry
+from convoy.scenario.read import overlay, sums, sweep
+from convoy.scenario.read.sweep import Case, SweepEntry
 from convoy.scenario.read.tables.entry import TableEntry
 from convoy.text import quoted
 
@@ -79,47 +80,92 @@ class VehicleFile(Struct):
     start_from: StartFrom | None = None
     save_at: tuple[float, ...] = ()
 
+    def events_in(self, case: Case) -> tuple[Event, ...]:
+        swept = {each.key.parameter: each.value for each in case.settings if each.key.kind == "event"}
+        events, names = [], set()
+        for number, entry in enumerate(self.events, 1):
+            own = {key: swept.get(f"{entry.name}.{key}", getattr(entry, key)) for key in sweep.EVENT_KEYS}
+            with at(f"{case.origin}: event {number}"):
+                if entry.name in names:
+                    raise Refused(f"an earlier one has name = {quoted(entry.name)} too; rename one")
+                names |= {entry.name} - {None}
+                for key in ("at", "until"):
+                    with at(key):
+                        own[key] = sweep.seconds(own[key]) if isinstance(own[key], str) else own[key]
+            events.append(Event(entry.input, **own, name=entry.name))
+        return tuple(events)
+
+    def resolutions_in(self, case: Case) -> dict[str, Value]:
+        with at(f"{case.origin}: resolutions"):
+            found = raw_values.flattened(self.resolutions)
+        for key, value, *_ in case.settings:
+            if key.kind == "resolution":
+                patterns.make_way(found, key.parameter)
+                found[key.parameter] = value
+        return found
+
+    def stop_in(self, case: Case) -> float:
+        return next((each.value for each in case.settings if each.key.kind == "stop"), self.stop)
+
+
+class Layer(NamedTuple):
+    """A file, or all of `--set`."""
+
+    file: VehicleFile  # with all earlier layers
+    keys: set[overlay.Key]  # that it sets or removes
+
+    def gives(self, key: overlay.Key) -> bool:
+        return any(key[:length] in self.keys for length in range(len(key) + 1))
+
 
 def read(
     path: Path, document: dict[str, Any], changes: Sequence[overlay.Change] = ()
-) -> tuple[VehicleFile, Path]:
-    """The file over its bases and under the changes, and the file that messages name for its vehicle."""
-    whole, file = _over_bases(path, document, _MOST_BASES)
+) -> tuple[list[Layer], Path]:
+    """The file's bases, itself, and any changes. Also the file that messages name for its vehicle."""
+    whole, layers = _over_bases(path, document, _MOST_BASES)
     if changes:
         with at("--set"):
             with at(str(path)):
-                whole = overlay.anchored(overlay.applied(whole, list(changes)), Path("--set"))
-            file = _changed_file(file, whole, path)
+                whole, keys = overlay.applied(whole, changes)
+                whole = overlay.anchored(whole, Path("--set"))
+            layers.append(_layer(layers[-1].file, whole, keys, path))
     elif "base" in document and "sweep" in document and not _VEHICLE_KEYS & document.keys():
-        return file, toml_file.beside(path, document["base"])
-    return file, path
+        return layers, toml_file.beside(path, document["base"])
+    return layers, path
 
 
-def _over_bases(path: Path, document: dict[str, Any], most_bases: int) -> tuple[dict[str, Any], VehicleFile]:
+def _over_bases(path: Path, document: dict[str, Any], most_bases: int) -> tuple[dict[str, Any], list[Layer]]:
     overlay.anchored(document, path)
     if "base" not in document:
-        return document, _vehicle_file(document, path)
+        return document, [Layer(_vehicle_file(document, path), {()})]
     with at(f"{path}: base"):
         if not isinstance(document["base"], str):
             raise Refused(f"must be a path in quotes, not {quoted(document['base'])}")
         if not most_bases:
             raise Refused(f"leads through more than {_MOST_BASES} files; see that no file is its own base")
         base_path = toml_file.beside(path, document["base"])
-        base, file = _over_bases(base_path, toml_file.parse(base_path), most_bases - 1)
-        if file.sweep:
+        base, layers = _over_bases(base_path, toml_file.parse(base_path), most_bases - 1)
+        if layers[-1].file.sweep:
             raise Refused(f"{base_path} has a sweep of its own")
     with at(str(path)):
-        whole = overlay.applied(base, overlay.from_file(document))
-    return whole, _changed_file(file, whole, path)
+        whole, keys = overlay.applied(base, overlay.from_file(document))
+    return whole, [*layers, _layer(layers[-1].file, whole, keys, path)]
 
 
-def _changed_file(before: VehicleFile, document: dict[str, Any], path: Path) -> VehicleFile:
-    file = _vehicle_file(document, path)
+def _layer(before: VehicleFile, document: dict[str, Any], keys: set[overlay.Key], path: Path) -> Layer:
+    layer = Layer(file := _vehicle_file(document, path), keys)
     inherited = set(map(repr, before.connections))
     with at(str(path)):
         if any(repr(w) in inherited and max(w.delay_steps, w.sample_steps) > 1 for w in file.connections):
             require_same_delays(replace(file, step=before.step), file.step)
-    return file
+        old, new = before.sweep, file.sweep
+        is_other_sheet = old and new and (old.cases, old.sheet) != (new.cases, new.sheet)
+        if is_other_sheet and new and new.range and not layer.gives(("sweep", "range")):
+            raise Refused(
+                f"sweep.range = {quoted(new.range)} was written for another sheet, and may cut cases off "
+                f"{new.cases}; add --set remove=sweep.range, or set that too"
+            )
+    return layer
 
 
 def _vehicle_file(document: dict[str, Any], path: Path) -> VehicleFile:

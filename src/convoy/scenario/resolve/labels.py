@@ -19,7 +19,10 @@ REMARKS = ("comment", "comments", "note", "notes", "remark", "remarks", "descrip
 _MAY_HOLD_NUMBERS = re.compile(
     r"(?i)(.*[ _-])?(id|no\.?|nr\.?|#)|labels?|tags?|index|ticket|issue|requirement|priority|revision|date"
 )
-_LIKE_A_KEY = re.compile(r"(?i).*\w\. ?[^\W\d].*|(step|stop)([\W_].*)?|(.*[\W_])?(model|version|file)")
+_LIKE_A_KEY = re.compile(
+    r"(?i).*\w\. ?[^\W\d].*|(step|stop)([\W_].*)?|(.*[\W_])?(model|version|file|solver|interpolation)"
+    r"|base|remove|keep|locals|coupling|tuning|start[ _]from"
+)
 _LIKE_A_VALUE = re.compile(r"(?i)[-+−]?[\d.,' ]*\d[.,]?(?:e[-+]?\d+)?(?: ?([^\d\s].*))?|true|false")
 _SHORT = re.compile(r"\S{0,6}")
 

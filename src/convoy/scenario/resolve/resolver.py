@@ -122,6 +122,7 @@ def _resolve(
             timing.check(
                 scenario.step_s, stride, entry.interface, unit.any_step or scenario.stored is not None
             )
+            mentions.check_followers(scenario, name, entry)
             assigned[name] = assign(name, unit, entry, needs_units=scenario.stored is None)
         except Refused as error:
             raise placed(f"units.{name}", error) from None

@@ -43,6 +43,8 @@ def settings(plan: Plan) -> dict[str, Setting]:
         name = unit.name
         found[f"{name}.model"] = f"{supplier}/{unit.model}"
         found[f"{name}.version"] = unit.sha256[:_HASH_CHARACTERS]
+        if unit.solver:
+            found[f"{name} (solver)"] = "convoy"
         for key, value in unit.parameters.items():
             found[_parameter(plan, name, key)] = _cell(value)
     for table in plan.tables:
@@ -52,6 +54,9 @@ def settings(plan: Plan) -> dict[str, Setting]:
         else:
             found[f"{table.name}.file"] = _table_hash(plan, table)
     found |= {f"{c.target} (resolution)": c.resolution for c in plan.connections if c.resolution}
+    for event in (each for each in plan.stated.events if each.name):
+        given = {"at": event.at, "until": event.until, "set": event.set, "add": event.add}
+        found |= {f"events.{event.name}.{k}": _cell(value) for k, value in given.items() if value is not None}
     labels = {heading: _cell(text) for heading, text in plan.stated.labels.items()}
     return labels | found | {heading: text for heading, text in labels.items() if heading.endswith(".file")}
 

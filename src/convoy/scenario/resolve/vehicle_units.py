@@ -1,4 +1,4 @@
-"""A sweep may give a constant or a column another unit than its vehicle does only where that is converted."""
+"""A sweep or a variant may give a constant or a column another unit only where that is converted."""
 
 from convoy.errors import Refused
 from convoy.scenario.model import elements, measures
@@ -12,7 +12,7 @@ from convoy.text import quoted
 
 
 def require_fed(scenario: Scenario, plan: Plan, catalogue: Catalogue) -> None:
-    """That no connection depends on a unit that the sweep has changed."""
+    """That no connection depends on a unit that a later layer has changed."""
     if not plan.stated.vehicle_units:
         return
     measured = {
@@ -35,7 +35,7 @@ def require_compared(plan: Plan, signal: str, other: str, variable: Variable) ->
 
 
 def require_limited(plan: Plan, rule: Check | Figure) -> None:
-    """That the rule's limits mean what they do without the sweep."""
+    """That the rule's limits mean what they do where they were written."""
     plain = [each for _, each in rule.levels() if isinstance(each, int | float)]
     if any(plain) or (plain and not rule.minus):  # a difference of 0 is that in every unit
         _require_kept(plan, rule.signal, "meets a limit that states no unit")
@@ -54,7 +54,8 @@ def _require_kept(plan: Plan, signal: str, use: str) -> None:
     here = f"{signal} is in {quoted(plan.stated.column_units[signal])} here"
     if own:
         raise Refused(
-            f"{here} and in {quoted(own)} in the vehicle or its first case, but {use}; use one unit in both"
+            f"{here} and in {quoted(own)} in the vehicle or its first case, but {use}; use one unit in both, "
+            "or in a variant, give all that reads it again"
         )
     place = f"[{CONSTANTS}]" if signal.startswith(f"{CONSTANTS}.") else "that table"
     raise Refused(

@@ -5,6 +5,7 @@ import io
 import itertools
 import re
 from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -44,6 +45,7 @@ class Sheet(NamedTuple):
     overlong: bool  # every row ends in more separators than the header does
     notes: tuple[tuple[str, str], ...] = ()  # texts outside those rows, each after its place
     over: tuple[Row, ...] = ()  # all rows before the header, even those above the range
+    below: Row | None = None  # the first under the range that has cells in its columns, and is no comment
 
     def column(self, place: int) -> list[str]:
         return [row.cells[place] for row in self.rows]
@@ -132,6 +134,9 @@ def _read_workbook(
             break
         above.append(row)
     sheet = _under(header, above, rows, within, "", path)
+    if within.lines.stop != CellRange().lines.stop:
+        with suppress(Refused):  # what lies outside the range need not be readable
+            sheet = sheet._replace(below=_first_below(map(Row._make, book.rows(best, header.line)), within))
     if hidden := book.hidden_lines.intersection(row.line for row in sheet.rows):
         raise Refused(f"{path}: line {min(hidden)} is hidden or filtered out; delete or show such rows")
     return sheet._replace(notes=(*sheet.notes, *book.notes(best, header.line)))
@@ -144,9 +149,8 @@ def _read_csv(path: Path, is_heading: Callable[[str], bool], within: CellRange) 
     text = UnicodeDammit(data, user_encodings=_ENCODINGS).unicode_markup if data else ""
     if text is None or "\0" in text:
         raise Refused(f'{path}: is not a CSV file; save the sheet as .xlsx or "CSV UTF-8"')
-    lines = list(
-        itertools.islice(io.StringIO(text, newline=""), min(within.lines.stop - 1, limits.CSV_LINES + 1))
-    )
+    unread = io.StringIO(text, newline="")
+    lines = list(itertools.islice(unread, min(within.lines.stop - 1, limits.CSV_LINES + 1)))
     if len(lines) > limits.CSV_LINES:
         raise Refused(f"{path}: has more than the limit of {limits.CSV_LINES:,} lines")
     if not (found := _header(_possible_headers(lines, within, is_heading), is_heading)):
@@ -154,7 +158,14 @@ def _read_csv(path: Path, is_heading: Callable[[str], bool], within: CellRange) 
     separator, start = found.separator, found.row.line - 1
     above = [Row(n + 1, _cells(lines[n : n + 1], separator) or [lines[n].strip()]) for n in range(start)]
     below = itertools.islice(_rows(lines, start, separator, path), 1, None)
-    return _under(found.row, [row for row in above if any(row.cells)], below, within, separator, path)
+    sheet = _under(found.row, [row for row in above if any(row.cells)], below, within, separator, path)
+    rest = (Row(number, _cells([line], separator)) for number, line in enumerate(unread, len(lines) + 1))
+    return sheet._replace(below=_first_below(rest, within))
+
+
+def _first_below(rows: Iterable[Row], within: CellRange) -> Row | None:
+    lower = within._replace(lines=range(within.lines.stop, CellRange().lines.stop))
+    return next((row for row in _inside(rows, lower) if not COMMENT.match(row.cells[0])), None)
 
 
 def _possible_headers(

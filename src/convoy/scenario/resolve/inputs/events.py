@@ -14,7 +14,6 @@ from convoy.scenario.model.interface import CELL_BYTES, FLOATS, Value, Variable
 from convoy.scenario.model.plan import Override
 from convoy.scenario.resolve.inputs.catalogue import Entry
 from convoy.scenario.resolve.inputs.wiring import Coupling
-from convoy.text import quoted
 
 
 class Effect(NamedTuple):
@@ -72,9 +71,7 @@ def _value(event: Event, part: Part) -> Value:
     if key == "add" or not variable.tunable:  # a signal may overshoot, and a fault may be meant to
         variable = replace(variable, minimum=None, maximum=None)
     with at(key):
-        if variable.type in FLOATS and isinstance(written, str):
-            raise Refused(f"must be a plain number, in the input's unit, not {quoted(written)}")
-        value = parameters.scalar(written, variable)
+        value = parameters.scalar(written, replace(variable, relative=True) if key == "add" else variable)
         if variable.guarded:
             parameters.require_unguarded(value, variable)
         if isinstance(value, str | bytes):

@@ -26,11 +26,35 @@ def check(scenario: Scenario, entries: Mapping[str, Entry], couplings: Iterable[
             _require_same(each.signal, "sweep", scenario.mentions.get(each.signal, ()), each.input)
         else:
             _require_same(column, f"tables.{each.producer}", (column, *(table.mentions or ())), each.input)
-    for signal, words in scenario.mentions.items():
-        unit, _, key = signal.partition(".")
+    events = {
+        f"events.{each.name}.{'add' if each.set is None else 'set'}": each.input for each in scenario.events
+    }
+    for column, words in scenario.mentions.items():
+        unit, _, key = events.get(column, column).partition(".")
         if entry := entries.get(unit):
-            _require_same(
-                signal, "sweep", words, entry.part(unit, "parameter", entry.as_spelled(key)).variable
+            kind = "input" if column in events else "parameter"
+            _require_same(column, "sweep", words, entry.part(unit, kind, entry.as_spelled(key)).variable)
+
+
+def check_followers(scenario: Scenario, name: str, entry: Entry) -> None:
+    """A constant's unit is no more guessed for a unit's parameter than for its input."""
+    unit = scenario.units[name]
+    for key, value in unit.parameters.items() if scenario.followers else ():
+        constant, origin = scenario.followers.get(f"{name}.{key}"), unit.origins.get(key)
+        if not (constant and origin and origin.gave(value)):
+            continue
+        column, variable = f"{CONSTANTS}.{constant}", entry.part(name, "parameter", key).variable
+        if CONSTANTS in scenario.tables and constant in scenario.tables[CONSTANTS].as_inputs:
+            _require_same(column, "sweep", scenario.mentions.get(column, ()), variable)
+        elif measures.is_measured(variable) and not measures.same(variable.unit or "", "1"):
+            remedy = (
+                f"write it like {quoted(f'{value} {variable.unit}')}"
+                if origin.cell is None
+                else f"add {unit_words.line_to_add(column, variable.unit or '')} to [sweep]"
+            )
+            raise Refused(
+                f"parameter {key}: is in {quoted(variable.unit)}, but {column} states no unit; {remedy}, "
+                "with the unit that it is in"
             )
 
 

@@ -1,0 +1,44 @@
+"""For which table or constant an inherited key was written.
+
+A `range` is right for one sheet, and a `factor` or a plain limit for one unit of measure. A later layer may
+replace that sheet or that unit, and leave the key as it was.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from convoy.scenario.model.rules import Check, Figure
+from convoy.scenario.read.overlay import Key
+from convoy.scenario.read.tables.entry import TableEntry
+from convoy.scenario.read.vehicle_file import Layer, VehicleFile
+
+
+def ranged(layers: Sequence[Layer], table: str) -> TableEntry:
+    """The table's entry as it stood when its `range`, which it must have, was written."""
+    return _writer(layers, ("tables", table), "range").tables[table]
+
+
+def readings(layers: Sequence[Layer]) -> Iterator[tuple[str, VehicleFile, str]]:
+    """For each inherited key that depends on a signal's unit: that, and its writer's file and signal."""
+    file = layers[-1].file
+    sources = {id(each.file): {wire.key: wire.source for wire in each.file.connections} for each in layers}
+    for wire in (each for each in file.connections if not each.convert):
+        numbers: list[Key] = [(key,) for key in ("factor", "offset") if getattr(wire, key) is not None]
+        for keys in numbers or [("from", "factor", "offset", "convert")]:
+            old = _writer(layers, ("connections", wire.target), *keys)
+            if old is not file and (source := sources[id(old)].get(wire.key)):
+                yield wire.source, old, source
+    for section in ("checks", "figures"):
+        rules: dict[str, Check | Figure] = getattr(file, section)
+        for name, rule in rules.items():
+            numbers = [(key,) for key, level in rule.levels() if rule.signal and not isinstance(level, str)]
+            others = [("signal", "minus", "expression")] if rule.minus or rule.expression else []
+            for keys in (*numbers, *others):
+                if (old := _writer(layers, (section, name), *keys)) is not file:
+                    pairs = zip(rule.signals(), getattr(old, section)[name].signals(), strict=False)
+                    yield from ((signal, old, earlier) for signal, earlier in pairs)
+
+
+def _writer(layers: Sequence[Layer], entry: Key, *keys: str) -> VehicleFile:
+    """As of the last layer that gave one of the entry's keys. Some layer has, if the entry has it."""
+    gave = (each for each in reversed(layers) if any(each.gives((*entry, key)) for key in keys))
+    return next(gave).file

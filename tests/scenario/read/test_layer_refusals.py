@@ -1,0 +1,236 @@
+"""What a layer leaves in doubt, or could not change, is refused. Each refusal's remedy works."""
+
+import re
+
+import openpyxl
+import pytest
+from support.scenario import floats, interface, unit
+
+from convoy.errors import Refused
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.read.file import load_all
+from convoy.scenario.resolve.resolver import resolve_all
+from convoy.scenario.resolve.settings import settings
+
+MODEL = interface(
+    "ash/m",
+    version="1.10",
+    inputs=(Variable("u", start=0.0), Variable("F", unit="N", start=0.0), Variable("T", unit="K", start=0.0)),
+    outputs=(Variable("y"),),
+    parameters=(
+        Variable("gain", alias_group=1),
+        Variable("factor", alias_group=1),
+        Variable("load", unit="N"),
+        Variable("map", shape=(2,), start=(0.0, 0.0)),
+    ),
+)
+CAR = 'step = 1\nstop = 9\nunits.a.model = "ash/m"\n'
+FED = 'connections = [{{ from = "{}", to = "a.u"{} }}]\n'
+CYCLE = 'tables.t.file = "first.csv"\n' + FED.format("t.v", "")
+PUSH = 'events = [{ name = "push", input = "a.F", at = 1, set = 0 }]\n'
+SHEET = 'sweep.cases = "cases.csv"\n'
+
+
+def samples(count, measure="km/h"):
+    return f"time,v [{measure}]\n" + "".join(f"{time},{time % 7}\n" for time in range(count))
+
+
+@pytest.fixture
+def plans(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    files = {"first": samples(11), "long": samples(21), "si": samples(11, "m/s")}
+
+    def plans(base, variant="", *changes, **more):
+        for name, text in (files | more).items():
+            (tmp_path / f"{name}.csv").write_text(text)
+        (tmp_path / "car.toml").write_text(CAR + base)
+        (tmp_path / "night.toml").write_text(f'base = "car.toml"\n{variant}')
+        return resolve_all(load_all([tmp_path / "night.toml"], changes), [MODEL])
+
+    return plans
+
+
+def advice(pattern, attempt, *arguments, **more):
+    with pytest.raises(Refused, match=pattern) as caught:
+        attempt(*arguments, **more)
+    return re.search(pattern, str(caught.value))[1]
+
+
+@pytest.mark.parametrize("file", ["long.csv", "long.xlsx"])
+@pytest.mark.parametrize("way", ['tables.t.file = "{}"', 'sweep.grid.t.file = ["{}"]'])
+def test_a_range_cuts_off_no_other_files_samples(plans, tmp_path, way, file):  # bug 5203
+    book = openpyxl.Workbook()
+    for row in ("time", "v [km/h]"), *((time, time % 7) for time in range(21)):
+        book.active.append(row)
+    book.save(tmp_path / "long.xlsx")
+    base, variant = CYCLE + 'tables.t.range = "A1:B12"', way.format(file)
+    line = advice(rf"{file}: line 13: samples go on .*; use (range = \S+),", plans, base, variant)
+    (plan,) = plans(base, f"{variant}\ntables.t.{line}")
+    assert len(floats(plan.tables[0].times_s)) == 21
+
+
+@pytest.mark.parametrize("below", ["", "Total,55\n", "\ntime,w\n0,1\n", "# 12,1\n"])
+def test_it_serves_another_file_of_the_same_form(plans, below):  # bug 5203
+    base = CYCLE + 'tables.t.range = "A1:B12"'
+    assert plans(base, 'tables.t.file = "other.csv"', other=samples(11) + below)
+    assert plans(base, 'tables.t = { file = "long.csv", range = "A1:B12" }')
+
+
+def test_nor_another_sheets_cases(plans):  # bug 5203
+    sheets = {"cases": "name,a.gain\nx,1\n", "more": "name,a.gain\nx,1\ny,2\n"}
+    words = "", SHEET + 'sweep.range = "A1:B2"', "sweep.cases=more.csv"
+    assert len(plans(*words, advice(r"add --set (\S+),", plans, *words, **sheets), **sheets)) == 2
+
+
+@pytest.mark.parametrize(
+    ("source", "change"), [("t.v", 'tables.t.file = "si.csv"'), ("constants.v", 'constants.v = "10 m/s"')]
+)
+@pytest.mark.parametrize(
+    ("use", "again"),
+    [
+        (FED.format("SOURCE", ", factor = 0.25"), 'connections."a.u".factor = 1'),
+        (FED.format("SOURCE", ""), 'connections."a.u".factor = 3.6'),
+        ('checks.c = { signal = "SOURCE", min = 1, max = 50 }', "checks.c = { min = 0.3, max = 14 }"),
+        (
+            'checks.c = { signal = "a.y", minus = "SOURCE", max = 0 }',
+            'remove = "checks.c"\nkeep = ["SOURCE"]',
+        ),
+    ],
+)
+def test_a_number_stays_with_the_unit_that_it_was_written_for(plans, source, change, use, again):  # bug 5204
+    own = 'tables.t.file = "first.csv"\n' if source == "t.v" else 'constants.v = "36 km/h"\n'
+    base = own + use.replace("SOURCE", source)
+    for words in [change], ["", change]:
+        with pytest.raises(Refused, match=r'in "m/s" here and in "km/h" .* give all that reads it again'):
+            plans(base, *words)
+    assert plans(base, f"{change}\n{again.replace('SOURCE', source)}")
+
+
+def test_each_limit_must_be_given_again(plans):  # bug 5204
+    base = 'tables.t.file = "first.csv"\nchecks.c = { signal = "t.v", min = 1, max = 50 }'
+    with pytest.raises(Refused, match="a limit that states no unit"):
+        plans(base, 'tables.t.file = "si.csv"\nchecks.c.max = 14')
+
+
+@pytest.mark.parametrize(
+    ("swept", "change"),
+    [
+        ("grid.a.gain = [1, 2]", "units.a.parameters={gain=55}"),
+        ("grid.a.gain = [1, 2]", "units.a={model='ash/m',parameters.gain=55}"),
+        ("grid.a.map = [[1, 1]]", 'units.a.parameters."map[2]"=55'),
+        ('grid.a = { "map[1]" = [1], "map[2]" = [2] }', "units.a.parameters.map=[5,5]"),
+        ('grid.t.file = ["first.csv"]', 'tables.t={file="long.csv"}'),
+        ('cases = "cases.csv"', "units.a.parameters.gain=55"),
+        ('grid.resolutions."*" = [1]', 'resolutions."a.u"=2'),
+    ],
+)
+def test_a_set_under_a_sweep_is_refused_in_any_spelling(plans, swept, change):  # bug 5206
+    cases = "name,a.GAIN\nx,1\n"
+    with pytest.raises(Refused, match=r"--set: .*night.toml: .*(every case sets|would change nothing)"):
+        plans(CYCLE, f"sweep.{swept}", change, cases=cases)
+    assert plans(CYCLE, f"sweep.{swept}", change, "remove=sweep", cases=cases)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 5219: only the broker knows aliases")
+def test_a_set_under_a_swept_alias_is_refused(plans):
+    with pytest.raises(Refused):
+        plans("", "sweep.grid.a.factor = [1, 2]", "units.a.parameters.gain=5")
+
+
+def test_it_is_taken_if_one_case_leaves_it(plans):  # bug 5206
+    found = plans("", SHEET, "units.a.parameters.gain=55", cases="name,a.gain,stop\nx,1,2\ny,,2\n")
+    assert [unit(plan, "a").parameters["gain"] for plan in found] == [1, 55]
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        ["sweep.grid = { a.gain = [7], constants.air = [1, 2] }"],
+        ["sweep.grid.a.gain = [7]", "constants.air=1"],
+        ["units.a.parameters.gain = 7", "constants.air=1"],
+        ["units.a.parameters.gain = 7\nconstants.air = 1"],
+    ],
+)
+def test_a_constant_that_reaches_nothing_is_refused(plans, words):  # bug 5206
+    base = 'constants.air = 20\nunits.a.parameters.gain = "constants.air"\n'
+    with pytest.raises(Refused, match=r"night.toml: .*constants.air would change nothing"):
+        plans(base, *words)
+    assert plans(base + 'keep = ["constants.air"]', *words)
+
+
+def test_a_value_may_be_restated_and_a_set_may_serve_only_some_files(plans, tmp_path):  # bug 5206
+    base = 'constants.air = 20\nunits.a.parameters.gain = "constants.air"\n'
+    assert plans(base, "units.a.parameters.gain = 7", "constants.air=20")
+    assert load_all([tmp_path / "night.toml", tmp_path / "car.toml"], ["constants.air=1"])
+
+
+def test_a_solver_that_every_unit_overrides_is_refused(plans):  # bug 5206
+    with pytest.raises(Refused, match=r"set units\.NAME\.solver"):
+        plans('units.a.solver = "own"', 'solver = "convoy"')
+
+
+@pytest.mark.parametrize(
+    ("words", "left"),
+    [
+        (["units.a.parameters = {}"], {}),
+        (["[units.a.parameters]"], {}),
+        (["", "units.a.parameters={gain=5}"], {"gain": 5}),
+    ],
+)
+def test_a_table_that_may_keep_or_drop_the_earlier_keys_is_refused(plans, words, left):  # bug 5208
+    base = "units.a.parameters = { gain = 1, load = 2 }"
+    line = advice("add (remove = .*)", plans, base, *words)
+    (plan,) = plans(base, *([*words, line] if words[1:] else [f"{line}\n{words[0]}"]))
+    assert unit(plan, "a").parameters == left
+
+
+def test_a_version_needs_no_quotes(plans):  # bug 5209
+    assert plans("", "", "units.a.version=1.10")
+
+
+@pytest.mark.parametrize("heading", ["solver", "Solver", "remove", "base", "interpolation"])
+def test_a_scenarios_key_passes_for_no_label(plans, heading):  # bug 5206
+    cases = f"name,{heading},a.gain\nx,own,2\n"
+    line = advice(r"add (labels = .*) to", plans, "", SHEET, cases=cases)
+    assert plans("", f"{SHEET}sweep.{line}", cases=cases)[0].stated.labels[heading] == "own"
+
+
+def pushed(plan):
+    return unit(plan, "a").feeds[0].overrides[0].value
+
+
+def test_an_events_value_is_converted(plans):  # bug 5210
+    assert pushed(*plans(PUSH, SHEET, cases="name,events.push.set [kN]\nx,5\n")) == 5000
+    heat = 'events = [{{ input = "a.T", at = 1, {} = "5 degC" }}]'
+    assert [pushed(*plans(heat.format(key))) for key in ("set", "add")] == [278.15, 5]
+
+
+@pytest.mark.parametrize("column", ["events.push.set", "constants.x"])
+def test_a_title_in_another_unit_leaves_a_plain_value_in_doubt(plans, column):  # bug 5210
+    base = PUSH + 'constants.x = 1\nunits.a.parameters.load = "constants.x"' * (column == "constants.x")
+    cases = f"Forces in kN\nname,{column}\nx,5\n"
+    for more in "", 'sweep.units = "inputs"':
+        line = advice(r'add (units\.\S+ = )"', plans, base, SHEET + more, cases=cases)
+        (plan,) = plans(base, f'{SHEET}sweep.{line}"kN"', cases=cases)
+        assert 5000 in (pushed(plan), unit(plan, "a").parameters.get("load"))
+
+
+def test_a_sweeps_advice_can_be_followed(plans):  # bug 5211
+    meant = advice(r"did you mean (\S+)\?", plans, "", "sweep.grid.units.a.parameters.load = [2]")
+    assert plans("", f"sweep.grid.{meant} = [2]")
+    cases = "Times in min\nname,events.push.at\nx,2\n"
+    line = advice(r"as with (.*) in \[sweep", plans, PUSH, SHEET, cases=cases)
+    assert plans(PUSH, f"{SHEET}sweep.{line}", cases=cases)
+
+
+@pytest.mark.parametrize(("own", "swept"), [("20", ""), ('"1 kN"', "sweep.grid.constants.x = [20]")])
+def test_a_constants_unit_is_not_guessed_for_a_parameter(plans, own, swept):  # bug 5212
+    base = 'units.a.parameters.load = "constants.x"\nconstants.x = '
+    value = advice("write it like (.*), with", plans, base + own, swept)
+    (plan,) = plans(base + (own if swept else value), swept.replace("20", value))
+    assert unit(plan, "a").parameters["load"] == 20
+
+
+def test_an_events_time_is_a_number_among_a_runs_settings(plans):  # bug 5213
+    found = plans(PUSH, SHEET, cases="name,events.push.at [s],stop\nx,2,9\ny,,9\n")
+    assert [settings(plan)["events.push.at"] for plan in found] == [2, 1]
