@@ -8,16 +8,19 @@ import signal
 import sqlite3
 import tomllib
 from contextlib import closing, contextmanager
+from unittest.mock import patch
 
 import pytest
 import tomli_w
+from sim.archive.world import ArchivingCluster
+from support.archives import archived
 from support.fleets import convoy
+from support.front import ring
 from support.lab import U, Y
 from support.supplier import free_ports
 from support.waiting import until
 
 from convoy.broker.recover import old_store
-from convoy.broker.recover.recovery import Recovery
 from convoy.broker.storage.sqlite_store import Disk
 from convoy.client.api import Client
 from convoy.errors import ConvoyError, Refused
@@ -212,21 +215,54 @@ def order(tmp_path):
     return Order(describe(tmp_path / "sites.toml"), tmp_path / "new", False, [tmp_path / "backup"])
 
 
-def test_an_interrupted_recovery_starts_nothing_and_is_repeated_under_its_identity(order, monkeypatch):
-    def break_off(*_):
-        raise OSError(28, "No space left on device", "here")
-
-    with monkeypatch.context() as patch, pytest.raises(ConvoyError, match=r"No space.*repeat the command"):
-        patch.setattr(Recovery, "run", break_off)
-        recovering.recover(order)
+@pytest.mark.parametrize("where", ["broker.recover.recovery.Recovery.run", "fleet.configs.tell_brokers"])
+def test_an_interrupted_recovery_is_no_source_and_its_repeat_starts_afresh(order, where):  # bugs 5267, 5269
+    interrupt(order, where)
     root = (order.out / "authority/ca.pem").read_bytes()
-    assert not list(order.out.rglob("*.toml"))
+    assert "tell_brokers" in where or not list(order.out.rglob("*.toml"))
     with pytest.raises(Refused, match="holds no deployment"):
         deploy.write(order.description, order.out)
+    with pytest.raises(Refused, match="which is no source"):
+        recovering.recover(order._replace(stores=[order.out], out=order.out.with_name("other")))
     recovering.recover(order)
-    assert (order.out / "machines/a/authority/ca.pem").read_bytes() == root
+    roots = {path.read_bytes() for path in order.out.rglob("ca.pem")}
+    assert len(roots) == 1 and root not in roots
     deploy.write(order.description, order.out)
     assert "is_recovered = true" in (order.out / "machines/a/a-1/broker.toml").read_text()
+
+
+def interrupt(order, where):
+    with (
+        patch(f"convoy.{where}", side_effect=OSError(28, "No space left on device", "here")),
+        pytest.raises(ConvoyError, match="No space"),
+    ):
+        recovering.recover(order)
+
+
+@pytest.mark.parametrize(
+    ("where", "out"),
+    [
+        ("broker.recover.new_stores.NewStores.finish", "new"),
+        ("broker.recover.new_stores.NewStores.finish", "elsewhere"),
+        ("fleet.configs.tell_brokers", "new"),
+    ],
+)
+def test_an_interrupted_recoverys_folder_in_an_archive_is_no_source(tmp_path, where, out):  # bug 5268
+    archived(old := ArchivingCluster(), [ring(1)])
+    archive = tmp_path / "archive"
+    for key, data in old.stores[0].objects.items():
+        (archive / key).parent.mkdir(parents=True, exist_ok=True)
+        (archive / key).write_bytes(data)
+    described = describe(tmp_path / "sites.toml", f'archive = "{archive}"\narchive_is_redundant = true')
+    order = Order(described, tmp_path / "new", False, [], [str(archive)])
+    interrupt(order, where)
+    [half] = {path.name.removeprefix("cluster-") for path in archive.iterdir()} - {old.id}
+    order = order._replace(out=tmp_path / out)
+    with pytest.raises(Refused, match=f"has nothing of {half}"):
+        recovering.recover(order._replace(clusters=[half]))
+    assert recovering.recover(order).runs == {"finished": 1}
+    with pytest.raises(Refused, match="choose with --cluster"):  # one that has ended is a cluster
+        recovering.recover(order._replace(out=tmp_path / "third"))
 
 
 def test_a_recovered_broker_takes_no_store_of_the_old_cluster(order, tmp_path):

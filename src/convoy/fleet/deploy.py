@@ -24,6 +24,7 @@ from convoy.wire.trust.identity import Credentials, Identity
 from convoy.wire.trust.key_files import write_secret
 
 FOUNDING_FILE = "founding.json"
+RECOVERING_FILE = "recovering"  # until `convoy broker recover` has ended. It lists the cluster of each try
 _AUTHORITY = "authority"
 _PRUNE_PROFILE = "prune.toml"
 
@@ -75,6 +76,8 @@ def replace_intermediate(out: Path) -> tuple[int, list[Path]]:
 
 def _found(described: Sites, path: Path, out: Path, is_recovered: bool) -> _Founding:
     peers, record = described.peers(), out / FOUNDING_FILE
+    if (out / RECOVERING_FILE).exists() and not is_recovered:
+        raise Refused(f"{out}: holds no deployment yet; repeat `convoy broker recover`, which has not ended")
     if not record.exists():
         if out.exists() and any(out.iterdir()) and not is_recovered:
             raise Refused(f"{out}: is not empty, and holds no deployment; choose another folder")

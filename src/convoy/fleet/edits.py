@@ -11,7 +11,7 @@ from convoy.errors import Refused
 from convoy.text import listed
 from convoy.wire.trust.key_files import write_secret
 
-_SUMS_FILE = "written.json"
+SUMS_FILE = "written.json"
 _WRITTEN = (
     "machines/*/*/broker.toml",
     "machines/*/*/host.toml",
@@ -32,7 +32,7 @@ def _sums(contents: dict[str, bytes]) -> dict[str, str]:
 @contextmanager
 def protected(out: Path) -> Iterator[None]:
     """Refuses if a file has been edited. Of one that has no sum, it keeps what is overwritten."""
-    record, before = out / _SUMS_FILE, _contents(out)
+    record, before = out / SUMS_FILE, _contents(out)
     try:
         sums = msgspec.json.decode(record.read_bytes(), type=dict[str, str]) if record.exists() else {}
     except msgspec.MsgspecError as error:

@@ -1,11 +1,12 @@
 """Writes the folder of a new deployment or fleet, whose brokers begin with what an old cluster has left.
 
 The stores are written first, and the files with which a broker can start last. So nothing can run on half a
-recovery, and one that was interrupted is simply done again. It then keeps its identity, and with that its
-folder in the archive.
+recovery, and one that was interrupted is simply done again. Each try has an identity of its own, and with
+that its own folder in the archive, so nothing that an earlier one wrote there counts.
 """
 
 import fcntl
+import os
 import secrets
 import shutil
 import time
@@ -26,7 +27,7 @@ from convoy.broker.recover.recovery import Recovery, Report
 from convoy.broker.storage.sqlite_store import Disk
 from convoy.errors import ConvoyError, Refused
 from convoy.file_io import sync_folder
-from convoy.fleet import deploy, description, provision, sites
+from convoy.fleet import configs, deploy, description, edits, provision, sites
 from convoy.fleet.layout import AUTHORITY_FOLDER, LAYOUT_FILE, node_folder
 from convoy.objects.store import Store
 from convoy.scenario.model import toml_file
@@ -35,7 +36,7 @@ from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.identity import cluster_of
 
 STORES_FOLDER = "recovered"  # of a deployment. Not among `machines`, which are copied again after any change
-_MARK_FILE, _SCRATCH_FOLDER = "recovering", "scratch"
+_SCRATCH_FOLDER = "scratch"
 _FIRST_EPOCHS = 1 << 30
 
 
@@ -81,12 +82,19 @@ def recover(order: Order, on_progress: Callable[[int, int], None] = lambda done,
             paths = dict.fromkeys(
                 path.resolve() for source in order.stores for path in old_store.find(source)
             )
-            _claim(order.out, held)
+            for folder in {folder for path in paths for folder in path.parents[:4]}:
+                if (folder / deploy.RECOVERING_FILE).is_file():
+                    raise Refused(
+                        f"{folder}: holds a recovery that has not ended, which is no source; move it away"
+                    )
+            abandoned = _claim(order.out, held)
             stores = [OldStore(path, order.out / _SCRATCH_FOLDER, held) for path in paths]
-            found = sources.gather(stores, _open_archives(order.archives), order.clusters, order.mix)
+            archives = _open_archives(order.archives)
+            found = sources.gather(stores, archives, order.clusters, order.mix, abandoned)
             report = _write(order.out, plan, found, on_progress)
             plan.finish()
-            (order.out / _MARK_FILE).unlink()
+            (order.out / deploy.RECOVERING_FILE).unlink()
+            sync_folder(order.out)
         (order.out / _SCRATCH_FOLDER).rmdir()
     except OSError as error:
         what = f"{error.filename}: {error.strerror}" if error.filename else str(error)
@@ -125,22 +133,31 @@ def _of_fleet(order: Order) -> _Plan:
     )
 
 
-def _claim(out: Path, held: ExitStack) -> None:
-    """Takes an empty folder, or clears away the stores of a recovery that did not end."""
+def _claim(out: Path, held: ExitStack) -> list[str]:
+    """Takes an empty folder, or clears away what earlier tries have left. Gives those tries' clusters."""
     out.mkdir(mode=0o700, parents=True, exist_ok=True)
-    names = {path.name for path in out.iterdir()}
-    if names and (_MARK_FILE not in names or names & {deploy.FOUNDING_FILE, LAYOUT_FILE}):
+    mark, may_have_run = (
+        out / deploy.RECOVERING_FILE,
+        [*out.glob(LAYOUT_FILE), *out.glob("machines/*/*/data")],
+    )
+    if any(out.iterdir()) and (may_have_run or not mark.exists()):
         raise Refused(
             f"{out}: is not empty, and holds no unfinished recovery; a new cluster needs a new folder"
         )
     try:
-        fcntl.flock(held.enter_context((out / _MARK_FILE).open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(held.enter_context(mark.open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         raise Refused(f"{out}: another recovery is writing there") from None
     sync_folder(out)
-    for name in names & {STORES_FOLDER, "nodes", _SCRATCH_FOLDER}:
-        shutil.rmtree(out / name)
+    operator = out / "operator.toml"
+    folders = STORES_FOLDER, "nodes", "machines", "customers", AUTHORITY_FOLDER, _SCRATCH_FOLDER
+    for folder in configs.credentials_of(operator), *(out / name for name in folders):
+        if folder.exists():
+            shutil.rmtree(folder)
+    for file in operator, out / deploy.FOUNDING_FILE, out / edits.SUMS_FILE:
+        file.unlink(missing_ok=True)
     (out / _SCRATCH_FOLDER).mkdir(0o700)
+    return mark.read_text(errors="replace").split()
 
 
 def _open_archives(given: Sequence[str]) -> dict[str, Store]:
@@ -170,10 +187,13 @@ def _open(places: Sequence[settings.Place]) -> dict[str, Store]:
 
 def _write(out: Path, plan: _Plan, found: sources.Sources, on_progress: Callable[[int, int], None]) -> Report:
     cluster, shelves = cluster_of(Authority.create(out / AUTHORITY_FOLDER).ca), []
+    with (out / deploy.RECOVERING_FILE).open("a") as mark:
+        print(cluster, file=mark, flush=True)
+        os.fsync(mark.fileno())
     for name, store in _open(plan.archives if found.archived else []).items():
         shelves.append(Shelf(store, cluster))
         try:
-            shelves[-1].init()
+            shelves[-1].begin_recovery()
         except OSError as error:
             raise OSError(f"the new cluster's archive {name} cannot be written from here: {error}") from None
     with ExitStack() as opened:
@@ -187,4 +207,6 @@ def _write(out: Path, plan: _Plan, found: sources.Sources, on_progress: Callable
         report = Recovery(found, stores, shelves, time.time()).run(on_progress)
     for folder in {parent for name in plan.founders for parent in plan.data(name).parents[:2]} | {out}:
         sync_folder(folder)
+    for shelf in shelves:
+        shelf.end_recovery()
     return report

@@ -12,6 +12,7 @@ from support.archives import (
     expire_rows,
     has_traces,
     judge_by_the_files,
+    judge_with,
     trouble,
 )
 from support.front import OPERATOR, batch_of, ring
@@ -98,13 +99,27 @@ def test_a_full_archive_is_freed_by_deleting_a_batch():  # bug 2054
     assert not has_traces(store, runs[0]) and cluster.rows(waiting[0]) == ROWS
 
 
-def test_rows_expire_though_one_runs_are_damaged(a_file_each):
+@pytest.mark.parametrize("is_mended", [True, False])
+def test_wrong_bytes_cost_no_figures_and_the_rows_wait(a_file_each, is_mended):  # bug 5264
     cluster = ArchivingCluster()
     runs, [store] = archived(cluster, [ring()] * 2), cluster.stores
-    store.objects[first_rows(store)] = b"spoilt"
-    expire_rows(cluster, lambda case: Judgement(error="it cannot be read" if case.run == runs[0] else None))
-    spoilt, sound = cluster.demand(rq.GetVerdicts(dict.fromkeys(runs, 20))).judgements
-    assert "were damaged" in spoilt.error and not sound.error
+    key = first_rows(store)
+    sound, store.objects[key] = store.objects[key], b"<html>Down for maintenance</html>"
+
+    def judge(case):
+        is_unreadable = case.run.endswith("-1") and store.objects[key] != sound
+        return Judgement(error="it cannot be read" if is_unreadable else None)
+
+    judge_with(cluster, judge)
+    cluster.demand(admin.SetRetention(1, 1 / DAY_S), who=OPERATOR)
+    cluster.run(30)
+    assert batches(cluster)[batch_of(runs)].has_rows and f"or {runs[0]} is deleted" in trouble(cluster)
+    if is_mended:
+        store.objects[key] = sound
+    else:
+        cluster.demand(rq.Delete(runs.pop(0)))
+    expire_rows(cluster, judge)
+    assert not any(each.error for each in cluster.demand(rq.GetVerdicts(dict.fromkeys(runs, 20))).judgements)
 
 
 def test_a_report_keeps_its_plots_when_the_rows_expire():

@@ -4,52 +4,13 @@ import pytest
 from sim.archive.world import ArchivingCluster
 from support import toys
 from support.front import OPERATOR, batch_of, ring
-from support.restores import cut, with_known_hosts
+from support.giving_up import LOST, STEPS, give_up, lose, successor_of, with_a_run_on_the_lost
+from support.restores import cut
 
 from convoy.broker.runs import successors
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
-
-STEPS = 200
-LOST = ["b4", "b5"]
-
-
-def with_a_run_on_the_lost(seed=0, steps=STEPS, after_s=4, **options):
-    """Gives the cluster, a run that has b4 and b5 among its members, and its third member."""
-    cluster, _ = with_known_hosts(seed, brokers=5, **options)
-    while True:  # replicas are drawn by lot
-        runs = cluster.submit([ring(steps)] * 4)
-        for run in runs:
-            if {*LOST} < {*(members := cluster["b4"].logs.members(run))}:
-                cluster.run(after_s)
-                return cluster, run, min(members)
-
-
-def lose(cluster, how="dead"):
-    for name in LOST:
-        cluster[name].kill(empty_disk=how == "emptied")
-    for name in LOST if how == "emptied" else ():
-        cluster[name].boot()
-    if how == "cut off":
-        cluster.network.cut(LOST, ["b1", "b2", "b3"])
-        for name in LOST:
-            cluster[name].boot()
-    cluster.run(8)
-
-
-def give_up(cluster):
-    said = cluster.demand(admin.GiveUp(LOST, True), "b1", OPERATOR).text
-    cluster.until(lambda: {*LOST} <= cluster["b1"].broker.cluster.directory.removed)
-    for name in LOST:
-        cluster[name].kill()
-    return said
-
-
-def successor_of(cluster, run):
-    (old,) = cluster.finish([run])
-    assert old.state == "failed" and "as an operator accepted" in old.error
-    return old.error.rpartition(" ")[2]
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -10,8 +10,10 @@ from sim.seeds import failure
 _shelves, _merge, _worth = sources._shelves, old_directory.merge, recovery._worth
 
 
-def read_every_folder(archives, wanted, found):
-    return _shelves(archives, [each for store in archives.values() for each in clusters_in(store)], found)
+def read_every_folder(archives, held, wanted, found):
+    return _shelves(
+        archives, held, [each for store in archives.values() for each in clusters_in(store)], found
+    )
 
 
 def forget_deletions(histories):

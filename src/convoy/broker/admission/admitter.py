@@ -129,9 +129,9 @@ class Admitter:
             for batch in batches
         }
         if not batches:
-            self._queue, self._reviewed_s = 1.0, cluster.tasks.now_s
+            self._queue, self._reviewed_s, self._ended = 1.0, cluster.tasks.now_s, {}
             return
-        self._ended = {run: stage for run, stage in self._ended.items() if self._is_open(run)}
+        self._ended = {run: stage for run, stage in self._ended.items() if self._may_end(run, stage)}
         sights = await self._glance(batches)
         moves: defaultdict[str, Moves] = defaultdict(Moves)
         for batch, index in map(split, sorted({run for sight in sights for run in sight.saved})):
@@ -150,6 +150,9 @@ class Admitter:
                 moves[batch].ended[index or 0] = stage
             self._proposed_s = now_s
             await cluster.directory_log.propose(Admitted(dict(moves)))
+
+    def _may_end(self, run: str, stage: Stage) -> bool:
+        return self._is_open(run) and not self._directory.is_lost_end(run, stage)
 
     def _is_open(self, run: str) -> bool:
         return self._directory.stage(run) is Stage.OPEN

@@ -20,6 +20,7 @@ from convoy.broker.directory.backlog import STATES, Stage
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.catalogue_limit import supplier_of
 from convoy.broker.directory.entries import Cancelled, Deleted, Kept, Paused
+from convoy.broker.runs import successors
 from convoy.broker.runs.reading import ask_replicas, members_of
 from convoy.broker.runs.status import PAGE_BYTES, RIDE_OUT_S, Surveyor, outline, waits_for
 from convoy.broker.runs.table_store import TableStore
@@ -203,7 +204,8 @@ class CustomerRequests:
         """With the number of older runs."""
         older, runs = self._batches(customer_of(who)), list[str]()
         if only_last:
-            older = [b for b in older if b.customer == who.company and b.submitted_by in (who.name, None)]
+            own = (b for b in older if b.customer == who.company and b.submitted_by in (who.name, None))
+            older = [b for b in own if not b.predecessor]
             if any(b.submitted_by for b in older) and not older[-1].submitted_by:
                 raise Refused(
                     f'it is not known who submitted {older[-1].id}, so give an id in place of "last"'
@@ -271,7 +273,7 @@ class CustomerRequests:
     async def job(self, customer: str | None, request: rq.GetJob) -> rq.RunJob:
         self.require_runs(customer, [request.run])
         if self._directory.stage(request.run) < Stage.OPEN and not self._directory.seal_of(request.run):
-            data = await self._tables.first_job(request.run)
+            data = await successors.first_job(self._cluster, self._tables, request.run)
         else:
             data = await self._read(customer, ReadJob(request.run, request.has_rows), bytes)
         return rq.RunJob(msgspec.msgpack.decode(data, type=Job))

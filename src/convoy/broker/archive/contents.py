@@ -10,7 +10,7 @@ from msgspec import Raw, msgpack
 
 from convoy.broker.archive import files
 from convoy.broker.archive.files import Index, Key, Part
-from convoy.broker.archive.shelf import Shelf
+from convoy.broker.archive.shelf import Shelf, clusters_in
 from convoy.broker.directory import batches, keep_marks
 from convoy.broker.directory.batches import Batch, Details, Slot, rows_tombstone
 from convoy.broker.directory.entries import Archived
@@ -26,6 +26,13 @@ class Found:
     index: Index
     statuses: dict[int, RunStatus]  # by the number in the id, of the readable runs that nobody deleted
     lost: set[str]  # the files that no archive lists
+    has_expired: (
+        bool  # the archives show that. An index without rows does not, as a `keep` may have come first
+    )
+
+    @property
+    def rank(self) -> float:
+        return self.index.rank or self.batch.submitted_at
 
 
 @dataclass
@@ -51,9 +58,10 @@ def read(shelves: Sequence[Shelf]) -> Contents:
     heirs: set[str] = set()
     marks: set[str] = set()
     for shelf in shelves:
-        if not (old_batches := shelf.old_batches()):
+        inventory, own_marks = dict[str, set[str]](), set[str]()
+        if not (old_batches := shelf.old_batches()) or shelf.cluster in clusters_in(shelf.store):
             shelf.require_init()
-        inventory, own_marks = shelf.inventory()
+            inventory, own_marks = shelf.inventory()
         marks |= own_marks
         heirs |= shelf.heirs()
         for batch, listing in inventory.items():
@@ -69,18 +77,23 @@ def read(shelves: Sequence[Shelf]) -> Contents:
             contents.unreadable.append(batch)
         elif batch in own or any(_is_ours(each, shelves[0].cluster, heirs) for each in indexes.values()):
             contents.tombstones.update(f"{batch}-{n}" for each in indexes.values() for n in each.deleted)
-            found.append(_fullest(shelves, indexes, listing, contents))
+            # Up to 0.6.0 an expiry left no tombstone, and a later `keep` makes one void.
+            may_be_pruned = batch not in own or rows_tombstone(batch) in marks
+            has_expired = rows_tombstone(batch) in contents.tombstones or (
+                may_be_pruned and not _lists_rows(listing)
+            )
+            found.append(_fullest(shelves, indexes, listing, contents, has_expired))
             if not (batch in own or heirs or any(each.cluster for each in indexes.values())):
                 contents.unclaimed.add(batch)
-    found.sort(key=lambda each: each.batch.submitted_at)
+    found.sort(key=lambda each: each.rank)
     contents.batches = {each.batch.id: each for each in found if not _has_only_deleted_runs(each, contents)}
     return contents
 
 
 def fetch(shelves: Sequence[Shelf], batch: str, file: str) -> bytes | None:
-    """From the first archive that has it intact. None only if all have answered."""
+    """From the first archive that has it intact. None only if all have answered, twice."""
     failure = None
-    for shelf in shelves:
+    for shelf in [*shelves] * 2:
         try:
             if data := shelf.get(batch, file):
                 return data
@@ -103,6 +116,8 @@ def copy(found: Found, sources: Sequence[Shelf], targets: Sequence[Shelf]) -> li
     batch, lost = found.batch.id, []
     for file in [*sorted(found.index.files()), found.seal.index]:
         if (data := fetch(sources, batch, file)) is None:
+            if file == found.seal.index:
+                raise unsteady(batch)
             lost.append(file)
             continue
         for target in targets:
@@ -110,6 +125,14 @@ def copy(found: Found, sources: Sequence[Shelf], targets: Sequence[Shelf]) -> li
             if not target.has_own(batch, file):
                 raise OSError(f"{batch}/{file} was not given back as it was written")
     return lost
+
+
+def unsteady(batch: str) -> OSError:
+    return OSError(f"the archives gave a file of {batch} intact at one time, and not at another")
+
+
+def _lists_rows(listing: set[str]) -> bool:
+    return "rows" in map(files.kind_of, listing)
 
 
 def _valid_tombstones(marks: set[str], listings: dict[str, set[str]]) -> set[str]:
@@ -139,7 +162,11 @@ def _has_only_deleted_runs(found: Found, contents: Contents) -> bool:
 
 
 def _fullest(
-    shelves: Sequence[Shelf], indexes: dict[str, Index], listing: set[str], contents: Contents
+    shelves: Sequence[Shelf],
+    indexes: dict[str, Index],
+    listing: set[str],
+    contents: Contents,
+    has_expired: bool,
 ) -> Found:
     """A batch has several indexes if its rows have expired, or if two brokers have archived it at once."""
 
@@ -151,16 +178,16 @@ def _fullest(
         }
         batch = msgpack.decode(index.record, type=Batch) if index.record else _rebuilt(index, statuses)
         seal = Archived(index.batch, file, index.ended_at, index.has_rows, None)
-        return Found(batch, seal, index, statuses, index.files() - listing)
+        return Found(batch, seal, index, statuses, index.files() - listing, has_expired)
 
     def worth(found: Found) -> tuple[bool, int, int, bool, int]:
         index, statuses = found.index, found.statuses
-        has_expired = rows_tombstone(index.batch) in contents.tombstones
+        is_due = not index.has_rows if has_expired else index.has_rows and _lists_rows(listing)
         broken = {n for piece in index.all_pieces() if piece.file in found.lost for n in piece.numbers}
         whole = [status for number, status in statuses.items() if number not in broken]
         finished = sum(status.state == "finished" for status in whole)
         steps = sum(status.served_step or 0 for status in whole)
-        return has_expired and not index.has_rows, finished, steps, index.has_rows, -len(found.lost)
+        return is_due, finished, steps, index.has_rows, -len(found.lost)
 
     return max((version(file, index) for file, index in indexes.items()), key=worth)
 

@@ -64,6 +64,7 @@ class Index(Struct, kw_only=True):
     rowless: list[int] = []  # up to 0.6.0: runs that have only their figures, though the batch `has_rows`
     cluster: str = ""  # that wrote it
     record: bytes = b""  # the directory's `Batch`, for a recovery
+    rank: float | None = None  # orders the batches as the directory did
 
     def all_pieces(self) -> list[Piece]:
         return [piece for pieces in self.pieces.values() for piece in pieces]
@@ -79,11 +80,6 @@ def kind_of(file: str) -> str | None:
 
 def is_intact(file: str, data: bytes | None) -> bool:
     return data is not None and hashlib.sha256(data).hexdigest() in file
-
-
-def is_cut_short(data: bytes) -> bool:
-    """Whether it is a ZIP without its end, as during a copy. Some copies begin as a file of zeros."""
-    return b"PK\x03\x04".startswith(data[:4].rstrip(b"\0")) and not data[-22:].startswith(b"PK\x05\x06")
 
 
 def pack_index(index: Index) -> tuple[str, bytes]:

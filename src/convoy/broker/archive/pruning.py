@@ -8,7 +8,7 @@ or a mark that the cluster does not know, nothing is removed from any of them.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 
 from convoy.broker.archive import files
@@ -93,6 +93,9 @@ def _prune(shelf: Shelf, own: dict[str, set[str]], due: set[str], dry_run: bool,
                 old_doomed = []
             if doomed or old_doomed:
                 if not dry_run:
+                    if not is_deleted:  # or a recovery would take the rows for lost
+                        with suppress(OSError):  # the brokers write it too, once there is room
+                            shelf.add_marks([rows_tombstone(batch)])
                     shelf.remove(batch, doomed, old_doomed)
                 (pruned.deleted if is_deleted else pruned.expired).append(batch)
                 pruned.files += len(doomed) + len(old_doomed)

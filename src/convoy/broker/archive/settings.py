@@ -72,12 +72,24 @@ def open_all(setting: Setting) -> dict[str, Store]:
     return {each.name: each.open() for each in places(setting)}
 
 
+def _identity(place: Place, here: bool) -> object:
+    """The same for two links to one folder, even before it is made, and for two mounts of it."""
+    if not (here and place.is_folder):
+        return os.path.normpath(place.at), place.endpoint
+    path = Path(os.path.realpath(place.at))
+    try:
+        above = next(each for each in (path, *path.parents) if each.exists())
+        return above.stat().st_dev, above.stat().st_ino, path.relative_to(above)
+    except OSError:  # a broker starts with an archive that is out of order
+        return path
+
+
 def check(setting: Setting, is_redundant: bool, here: bool = True) -> None:
     """Raises ValueError. Unless the brokers run `here`, their keys may be in an environment elsewhere."""
     found = places(setting)
     for each in found:
         (each if here else structs.replace(each, instance_credentials=True)).check("archive", each.at)
-    if len({(os.path.normpath(each.at), each.endpoint) for each in found}) < len(found):
+    if len({_identity(each, here) for each in found}) < len(found):
         raise ValueError("archive: names the same place twice")
     if len(found) == 1 and not is_redundant:
         raise ValueError(

@@ -4,6 +4,7 @@
     cluster-ID/BATCH/PART-SHA256.*     see `files`
     cluster-ID/deleted/TOMBSTONE       an empty file
     cluster-ID/kept/MARK               an empty file: see `keep_marks`. Both kinds are called marks
+    cluster-ID/{begun,ended}-recovery  empty files of `recover`. With only the first, the folder is no source
     BATCH/PART-SHA256.*                as releases up to 0.6.0 wrote them, for whichever cluster
     owner/given-to-ID                  an empty file: those older batches are this cluster's to prune
 
@@ -24,6 +25,7 @@ from convoy.objects.store import Store
 
 _PREFIX = "cluster-"
 _README, _TOMBSTONES, _KEEPS = "readme.txt", "deleted", "kept"
+_BEGUN, _ENDED = "begun-recovery", "ended-recovery"
 _OLD_OWNER, _GIVEN = "owner", "given-to-"
 _README_TEXT = "One Convoy cluster's results. Its brokers write here only while this file exists.\n{}\n"
 
@@ -45,6 +47,13 @@ def _cut_short(folder: str) -> OSError:
 def clusters_in(store: Store) -> list[str]:
     """The ids of those that have a folder."""
     return sorted(name.removeprefix(_PREFIX) for name in store.folders() if name.startswith(_PREFIX))
+
+
+def is_a_clusters_folder(store: Store) -> bool:
+    """Such a folder would pass for an archive of 0.6.0, without its marks."""
+    if not {_TOMBSTONES, _KEEPS}.isdisjoint(store.folders()):
+        return True
+    return (store.get(_README) or b"").startswith(_README_TEXT.partition("\n")[0].encode())
 
 
 def path_of(mark: str) -> str:
@@ -70,6 +79,22 @@ class Shelf:
             self.store.put(f"{self.folder}/{_README}", _README_TEXT.format(secrets.token_hex(8)).encode())
         return is_new
 
+    def begin_recovery(self) -> None:
+        self.store.put(f"{self.folder}/{_BEGUN}", b"")
+        self.init()
+
+    def end_recovery(self) -> None:
+        self.store.put(f"{self.folder}/{_ENDED}", b"")
+
+    def is_half_recovered(self) -> bool:
+        begun, ended = (self.store.get(f"{self.folder}/{name}") is not None for name in (_BEGUN, _ENDED))
+        if ended or not begun:
+            return False
+        names = self._names(self.folder)  # so that it does not rest on one wrong answer
+        if _BEGUN not in names or (_README not in names and self._is_initialised()):
+            raise _cut_short(self.folder)
+        return _ENDED not in names
+
     def require_init(self) -> bytes:
         """Gives readme.txt, whose random last line shows when other storage appears under the same path."""
         if (readme := self.store.get(f"{self.folder}/{_README}")) is None:
@@ -77,15 +102,11 @@ class Shelf:
         return readme
 
     def get(self, batch: str, file: str) -> bytes | None:
-        """Intact if any copy is. None if it is absent or still arriving, and empty if it is damaged."""
-        outcome = None
+        """None unless some copy is intact."""
         for folder in f"{self.folder}/{batch}", batch:
-            if (data := self.store.get(f"{folder}/{file}")) is not None:
-                if files.is_intact(file, data):
-                    return data
-                if not files.is_cut_short(data):
-                    outcome = b""
-        return outcome
+            if files.is_intact(file, data := self.store.get(f"{folder}/{file}")):
+                return data
+        return None
 
     def has_own(self, batch: str, file: str) -> bool:
         """Whether the cluster's own folder has it intact."""
@@ -111,7 +132,7 @@ class Shelf:
     def inventory(self) -> tuple[dict[str, set[str]], set[str]]:
         """The files of each batch, and the marks, from one whole listing of the cluster's folder."""
         names, found = self._names(self.folder), dict[str, set[str]]()
-        if _README not in names and self._is_initialised():
+        if _README not in names:
             raise _cut_short(self.folder)
         for folder, _, file in (name.partition("/") for name in names):
             found.setdefault(folder, set()).add(file)

@@ -29,10 +29,6 @@ class Missing(Unavailable):
     """Every archive that was asked has answered, and none has a file intact."""
 
 
-class Spoilt(Missing):
-    """Each has it, with other bytes. That is not how a lost mount looks, or a copy under way."""
-
-
 class Stores:
     """Every call raises Unavailable, with words for an operator."""
 
@@ -85,8 +81,6 @@ class Stores:
         raise Unavailable(f"{name} does not answer")
 
     async def _get(self, name: str, batch: str, file: str) -> bytes | None:
-        """None if it is absent or may still be arriving, and no bytes if it is damaged."""
-
         data = None
         try:
             return (data := await self._call(name, lambda shelf: shelf.get(batch, file)))
@@ -99,12 +93,10 @@ class Stores:
         found: Future[bytes] = Future()
         errors: list[Unavailable] = [] if self.all else [Unavailable(NO_ARCHIVE)]
         progress, asked = Signal(self._tasks), list[Future[None]]()
-        spoilt: list[bool] = []
 
         async def ask(name: str) -> None:
             try:
                 if not (data := await self._get(name, batch, file)):
-                    spoilt.append(data is not None)
                     log.warning("an archived file is missing or damaged: %s/%s/%s", name, batch, file)
                 elif not found.done:
                     self._preferred = name
@@ -119,8 +111,7 @@ class Stores:
             await progress.until(lambda: found.done or all(each.done for each in asked), patience_s)
             if found.done:
                 return found.value
-        kind = Spoilt if sum(spoilt) == len(self.all) else Missing
-        raise errors[0] if errors else kind(f"{batch}/{file} is missing or damaged in every archive")
+        raise errors[0] if errors else Missing(f"{batch}/{file} is missing or damaged in every archive")
 
     async def has_intact(self, name: str, batch: str, file: str) -> bool:
         return bool(await self._get(name, batch, file))

@@ -1,6 +1,7 @@
 """Which batches there are, and on which brokers their logs belong. It is part of the directory."""
 
 import heapq
+import math
 from collections.abc import Iterable, Mapping
 from itertools import chain, islice
 from typing import Literal
@@ -86,10 +87,27 @@ class BatchRecords:
         return self.batches.get(self._by_key.get((customer, key), ""))
 
     def by_age(self) -> list[Batch]:
-        """Oldest first. A batch that was taken in from an archive may be older than those before it."""
+        """Oldest first. One that was taken in may be older than those before it, and so is a successor."""
         own = (batch for batch in self.batches.values() if batch.id not in self._taken_in)
         found = sorted((self.batches[each] for each in self._taken_in), key=lambda b: (b.submitted_at, b.id))
-        return list(heapq.merge(found, own, key=lambda batch: batch.submitted_at))
+        merged = list(heapq.merge(found, own, key=lambda batch: batch.submitted_at))
+        if all(batch.digest for batch in merged):
+            return merged
+        numbers = {batch.id: number for number, batch in enumerate(merged)}
+
+        def place(batch: Batch) -> tuple[int, ...]:
+            old = self.batches.get(batches.split(batch.predecessor)[0])
+            return *(place(old) if old else ()), numbers[batch.id]
+
+        return sorted(merged, key=place)
+
+    def ranks(self) -> dict[str, float]:
+        """Each batch's time of submission, raised as far as it takes for these to keep the batches' order."""
+        ranks, last = {}, 0.0
+        for batch in self.by_age():
+            own = 0.0 if batch.predecessor else batch.submitted_at
+            ranks[batch.id] = last = max(own, math.nextafter(last, math.inf))
+        return ranks
 
     def fate(self, run: str) -> Fate:
         batch_id, index = batches.split(run)
@@ -120,11 +138,18 @@ class BatchRecords:
             return Stage.OPEN
         return Stage(backlog.stages[index])
 
+    def is_lost_end(self, run: str, stage: Stage) -> bool:
+        """Whether it can only have been seen before the run's brokers were given up."""
+        return run in self.cut_short and stage in (Stage.FINISHED, Stage.WARNED)
+
     def has_waiting_successor(self, batch: str) -> bool:
         """Whether a run may still have to copy from the logs of this batch, which must then stay."""
-        heirs = (new for old, new in self.successors.items() if batches.split(old)[0] == batch)
-        under_way = Stage.WAITING, Stage.ADMITTED, Stage.OPEN
-        return any(self.log_fate(run) == "committed" and self.stage(run) in under_way for run in heirs)
+        return any(self.is_continued(old) for old in self.successors if old.startswith(batch))
+
+    def is_continued(self, run: str) -> bool:
+        """Of one that has a successor: whether that has yet to end."""
+        new, under_way = self.successors[run], (Stage.WAITING, Stage.ADMITTED, Stage.OPEN)
+        return self.log_fate(new) == "committed" and self.stage(new) in under_way
 
     def cancellation(self, run: str) -> Act | None:
         return _first_act(self.cancellations, run)
@@ -186,6 +211,9 @@ class BatchRecords:
                 if backlog := self.backlogs.get(batch):
                     # A broker's removal counts only the logs that were admitted before it began to leave.
                     backlog.take(moves, set() if batch in self.pauses else set(self.staying()))
+                    for index in moves.ended if self.cut_short else ():
+                        if self.is_lost_end(run := batches.run_id(batch, index), self.stage(run)):
+                            backlog.move(index, Stage.OPEN)
 
     def _commit(self, batch: Batch) -> None:
         if batch.id in self.batches or batch.id in self._abandoned:
@@ -221,7 +249,7 @@ class BatchRecords:
             self._deleted[batch] = self._deleted.get(batch, set(range(whole.runs))) - found
             self.batches[batch] = whole
             self.backlogs.pop(batch, None)
-        if self.fate(batch) == "committed" and not self._spares(batch, entry.rows_days, self.rows_days):
+        if self.fate(batch) == "committed" and not self._spares(entry, entry.rows_days, self.rows_days):
             self.seals[batch] = entry
             if entry.has_rows or entry.was_found:
                 self.tombstones.discard(batches.rows_tombstone(batch))
@@ -293,9 +321,11 @@ class BatchRecords:
             del self.kept[batch]
         self.keep_marks.add_keep(batch)
 
-    def _spares(self, batch: str, days: float | None, setting: float | None) -> bool:
-        """Whether an entry is void that a retention of so many days has brought about."""
-        return days is not None and (days != setting or batch in self.kept)
+    def _spares(self, entry: Archived | Deleted, days: float | None, setting: float | None) -> bool:
+        """Whether the entry is void. A retention of so many `days` may have brought it about."""
+        if entry.spares_successors and self.has_waiting_successor(entry.batch):
+            return True
+        return days is not None and (days != setting or entry.batch in self.kept)
 
     # Brokers
 
@@ -320,6 +350,12 @@ class BatchRecords:
         for log, keeper in entry.keepers.items():
             self.keepers.setdefault(log, keeper)
         self.cut_short.update(entry.cut_short)
+        for run in entry.cut_short:  # each gets a new end
+            batch, index = batches.split(run)
+            if self.log_fate(run) == "committed":
+                self.running_time.forget(batch)
+                if self.stage(run) > Stage.OPEN:
+                    self.backlogs[batch].move(index or 0, Stage.OPEN)
         self.is_giving_up &= bool(entry.keepers)
 
     def _change_brokers(

@@ -9,6 +9,7 @@ from msgspec import Raw, Struct, field, structs
 
 from convoy.scenario.model.within import Within
 
+SUCCESSOR_KEY = "the successor of "  # and the id of that run. It is stored
 _ID = re.compile(r"(b[0-9a-f]{10})(?:-([1-9][0-9]{0,5}))?")
 
 
@@ -83,6 +84,12 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
     @property
     def details(self) -> Details:
         return _unpack(self.packed)
+
+    @property
+    def predecessor(self) -> str:
+        """As `continues`, but it outlasts a recovery. A customer's batch has a digest, whatever its key."""
+        is_successor = not self.digest and self.key.startswith(SUCCESSOR_KEY)
+        return self.key.removeprefix(SUCCESSOR_KEY) if is_successor else ""
 
     @property
     def logs(self) -> int:

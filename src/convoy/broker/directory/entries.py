@@ -131,7 +131,8 @@ class Deleted(Entry, frozen=True):
     index: int | None  # None: all its runs
     act: Act | None = None
     retention_days: float | None = None  # if that is why: the entry is void under another setting
-    is_inferred: bool = False  # up to 0.6.0: guessed from a dropped log. A seal that was found undoes it.
+    is_inferred: bool = False  # nobody asked: no copy was found, so none is pruned. A found seal undoes it.
+    spares_successors: bool = False  # the entry is void while one may need the batch's logs
 
 
 class Kept(Entry, frozen=True):
@@ -150,7 +151,8 @@ class Archived(Entry, frozen=True):
     has_rows: bool
     replaces: str | None  # the index of its last seal; the entry is void after any other
     rows_days: float | None = None  # if that is why rows are gone: the entry is void under another setting
-    was_found: bool = False  # up to 0.6.0: in the archive, after a restore. That is no reason to remove rows.
+    was_found: bool = False  # in the archive, after a loss. That is no reason to remove rows.
+    spares_successors: bool = False  # as in `Deleted`
 
 
 class TakenIn(Entry, frozen=True):

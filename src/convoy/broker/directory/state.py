@@ -92,9 +92,7 @@ class Directory(BatchRecords):
         """Returns what took effect, for the broker to act on."""
         self.version = index
         effect = self._decide(entry) if isinstance(entry, Decided) else entry
-        if isinstance(effect, Deleted) and self._spares(
-            effect.batch, effect.retention_days, self.retention_days
-        ):
+        if isinstance(effect, Deleted) and self._spares(effect, effect.retention_days, self.retention_days):
             return None
         if effect is not None:
             self.keep_marks.cause = entry.claim.id if isinstance(entry, Decided) else str(index)

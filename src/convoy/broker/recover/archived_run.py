@@ -71,6 +71,9 @@ class ArchivedRun:
                     (Kind.ACCEPTED, 0, data) if place == LAST_SPAN else (Kind.EXCHANGE_PART, place - 1, data)
                 )
             yield Kind.EXCHANGE, 0, head
+        last_step = -1
         for last_step, block in filter(None, self._batch.members("rows", self._number)):
             yield Kind.ROWS, last_step, block
+        if last_step != self.served_step:
+            raise contents.unsteady(self._batch.found.batch.id)
         yield Kind.END, 0, msgpack.encode(self.end)

@@ -11,8 +11,19 @@ from dataclasses import dataclass, field
 
 from msgspec import msgpack
 
-from convoy.broker.directory.batches import Batch
-from convoy.broker.directory.entries import AnyEntry, Cancelled, Deleted, Inherited, TakenIn
+from convoy.broker.directory.batches import Batch, rows_tombstone
+from convoy.broker.directory.entries import (
+    Admitted,
+    AnyEntry,
+    BrokerLeaving,
+    BrokersLost,
+    Cancelled,
+    Decided,
+    Deleted,
+    Inherited,
+    Location,
+    TakenIn,
+)
 from convoy.broker.directory.state import Directory
 from convoy.broker.recover.replicas import Replica, Replicas, Store
 from convoy.log.model import DIRECTORY, FIRST_USER_KIND
@@ -20,6 +31,7 @@ from convoy.wire.messages.access_policy import Shared
 from convoy.wire.messages.requests import Act
 
 _OVERRIDE_EPOCHS = 1 << 32  # each override up to 0.6.0 raised the epochs to a further multiple of this
+_NOWHERE = Location("", "")
 _decode = msgpack.Decoder(AnyEntry).decode
 
 
@@ -33,6 +45,14 @@ class Known:
     kept: Act | None = None
     paused: Act | None = None
     was_archived: bool = False
+    has_expired: bool = False  # its rows
+    begun: set[int] = field(default_factory=set)  # of the runs that had to wait: those that got their logs
+    rank: float | None = None  # see `Directory.ranks`
+
+    @property
+    def is_deleted(self) -> bool:
+        runs = range(self.record.runs) if self.record else [None]
+        return None in self.deletions or all(index in self.deletions for index in runs)
 
     def offer(self, record: Batch) -> None:
         """A record without a digest was pieced together from the runs that were left, and yields to any."""
@@ -60,7 +80,7 @@ def read(stores: Sequence[Store]) -> list[History]:
 
 
 def _replay(replicas: Replicas, branch: Replica) -> History:
-    head, directory = branch.head, Directory({})
+    head, directory = branch.head, Directory({"": _NOWHERE})
     alike = [each for each in replicas.all if branch.begins_with(each, each.head.length)]
     saved = max(each.head.saved for each in alike)
     history = History(
@@ -81,18 +101,40 @@ def _replay(replicas: Replicas, branch: Replica) -> History:
             history.has_gaps = True
         elif record.kind >= FIRST_USER_KIND:
             directory.epoch = record.epoch
-            match directory.apply(index, _decode(record.data)):
+            _meet_founders(directory, proposed := _decode(record.data))
+            match directory.apply(index, proposed):
                 case (Batch() as batch) | TakenIn(batch=batch) if batch.id in directory.batches:
                     known(batch.id).offer(batch)
                 case Deleted(is_inferred=False) as entry if index <= saved:
                     known(entry.batch).deletions.setdefault(entry.index, entry.act)
+                case Admitted() as entry:
+                    for name, moves in entry.moves.items():
+                        known(name).begun.update(moves.opened)
                 case Cancelled() as entry if index <= saved:
                     known(entry.batch).cancellations.setdefault(entry.index, entry.act)
     note_closings()
+    ranks = directory.ranks()
     for name, each in history.batches.items():
         each.kept, each.paused = directory.kept.get(name), directory.pauses.get(name)
-        each.was_archived = name in directory.seals
+        each.was_archived, each.rank = name in directory.seals, ranks.get(name)
+        each.has_expired = rows_tombstone(name) in directory.tombstones
     return history
+
+
+def _meet_founders(directory: Directory, entry: AnyEntry) -> None:
+    """No entry lists them, yet an entry has no effect on a broker that the directory does not know."""
+    match effect := entry.effect if isinstance(entry, Decided) else entry:
+        case Admitted():
+            names = {
+                name for moves in effect.moves.values() for each in moves.admitted.values() for name in each
+            }
+        case BrokerLeaving():
+            names = {effect.name, *effect.others}
+        case BrokersLost():
+            names = {*effect.names}
+        case _:
+            return
+    directory.brokers |= dict.fromkeys(names - directory.brokers.keys() - directory.removed, _NOWHERE)
 
 
 def closings(histories: Sequence[History]) -> list[Inherited]:
@@ -108,9 +150,12 @@ def merge(histories: Sequence[History]) -> dict[str, Known]:
             known = merged.setdefault(name, Known())
             if own.record:
                 known.offer(own.record)
+            known.rank = known.rank or own.rank
+            known.begun |= own.begun
             if not any(name in each.batches for each in later):
                 known.deletions = own.deletions | known.deletions
                 known.cancellations = own.cancellations | known.cancellations
                 known.kept, known.paused = known.kept or own.kept, known.paused or own.paused
                 known.was_archived |= own.was_archived
+                known.has_expired |= own.has_expired
     return merged

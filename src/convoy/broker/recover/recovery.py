@@ -4,6 +4,7 @@ import secrets
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import replace
 
 import msgspec
 from msgspec import Raw, Struct, msgpack, structs
@@ -34,6 +35,8 @@ Version = LogCopy | ArchivedRun
 NO_COPY = "no source has a copy"
 NO_ARCHIVE = "archived, and no archive that was given has it"
 DAMAGED = "in an archive's file that is damaged or missing"
+NO_ROWS = "a batch's rows, which had not expired; its figures are left"
+NO_EXCHANGE = "initial values, without which `convoy host replay` cannot replay the batch's runs"
 NO_TABLE = "a shared table, without which its runs can neither go on nor be exported"
 HIDDEN = "parts of a damaged store, which may have been batches or deletions"
 UNCLAIMED = "archived before 0.6.0, by a cluster that nothing names; add --mix if it was this one"
@@ -83,15 +86,21 @@ class Recovery:
         known, entries, customers = dict(sources.known), list[Effect](sources.closings), set[str]()
         for name in sorted(sources.logs.keys() | sources.unreadable):
             known.setdefault(name, Known())
+        for name, each in known.items():
+            batch = None if each.record or each.is_deleted else self._pieced_together(name)
+            if batch and not replace(each, record=batch).is_deleted:  # as it may have had further runs
+                each.record, each.rank = batch, batch.submitted_at
         for done, (name, each) in enumerate(sorted(known.items(), key=_age)):
             on_progress(done, len(known))
-            if None in each.deletions or (each.record and len(each.deletions) == each.record.runs):
+            if each.is_deleted:
                 entries += self._deleted(name, each)
-            elif batch := each.record or self._pieced_together(name):
+            elif batch := each.record:
                 entries += self._batch(batch, each)
                 customers.add(batch.customer)
             elif name in sources.unreadable:
                 self._lose(DAMAGED, name)
+            elif each.kept or each.deletions or each.begun:  # so it had been accepted
+                self._lose(NO_COPY, name)
         self._stores.finish(entries)
         for name in sorted(sources.unclaimed - known.keys()):
             self._lose(UNCLAIMED, name)
@@ -120,7 +129,8 @@ class Recovery:
         self._add_tombstones([name])
         batch = known.record or Batch(name, "", name, b"", 0.0, 0, 1, b"")
         bare = self._entry(structs.replace(batch, later=0, parts=0, tables=0), Details((), []))
-        return [bare, Deleted(name, None, known.deletions.get(None))]
+        last = max(filter(None, known.deletions.values()), key=lambda act: act.at, default=None)
+        return [bare, Deleted(name, None, known.deletions.get(None) or last)]
 
     def _add_tombstones(self, names: list[str]) -> None:
         for shelf in self._archives if names else ():
@@ -135,8 +145,15 @@ class Recovery:
         archived = [
             ArchivedBatch(self._sources.shelves, each) for each in self._sources.archived.get(batch.id, ())
         ]
-        if found := self._unrivalled(batch, indexes, archived):
+        figures = [each.found for each in archived if not each.found.index.has_rows]
+        archived = [each for each in archived if each.found.index.has_rows]
+        expired = (each for each in figures if each.has_expired or known.has_expired)
+        if found := next(expired, None) or self._unrivalled(batch, indexes, archived):
             entries = self._copy_files(batch, indexes, found)
+        elif figures and not (archived or self._has_logs(batch, indexes)):
+            self._lose(NO_ROWS, batch.id)
+            seal = structs.replace(figures[0].seal, was_found=True)
+            entries = self._copy_files(batch, indexes, replace(figures[0], seal=seal))
         else:
             entries = self._write_logs(batch, indexes, known, archived)
         entries += (Cancelled(batch.id, index, act) for index, act in known.cancellations.items())
@@ -153,12 +170,13 @@ class Recovery:
         if index in self._sources.logs.get(batch, ()):
             yield from Replicas(batches.run_id(batch, index), self._sources.stores).copies()
 
+    def _has_logs(self, batch: Batch, indexes: list[int]) -> bool:
+        return any(next(self._copies(batch.id, index), None) for index in indexes)
+
     # An archived batch
 
     def _unrivalled(self, batch: Batch, indexes: list[int], archived: list[ArchivedBatch]) -> Found | None:
-        """An index whose rows have expired, or else one of whose runs no source has a fuller version."""
-        if expired := [each.found for each in archived if not each.found.index.has_rows]:
-            return expired[0]
+        """An index of whose runs no source has a fuller version."""
         logged = self._sources.logs.get(batch.id, set())
         for own in archived:
             others = [each for each in archived if each.found.seal.index != own.found.seal.index]
@@ -179,15 +197,23 @@ class Recovery:
             p for p in found.index.all_pieces() if p.file in lost and files.kind_of(p.file) != "exchange"
         )
         broken = {number for piece in pieces for number in piece.numbers}
+        if "exchange" in map(files.kind_of, lost):
+            self._lose(NO_EXCHANGE, batch.id)
+        listed = {number for piece in found.index.pieces.get("status", ()) for number in piece.numbers}
+        listed.difference_update(found.index.without)
         details = batch.details
         slots = tuple(structs.replace(slot, members=self._stores.place(batch.id)) for slot in details.slots)
         entries: list[Effect] = [self._entry(batch, structs.replace(details, slots=slots)), found.seal]
         for index in indexes:
-            if (status := found.statuses.get(index + 1)) and index + 1 not in broken:
+            if index + 1 not in listed:
+                self._lose(NO_COPY, batches.run_id(batch.id, index))
+                entries.append(Deleted(batch.id, index, is_inferred=True))
+            elif index + 1 in broken:
+                self._lose(DAMAGED, batches.run_id(batch.id, index))
+            elif status := found.statuses.get(index + 1):
                 self._states[status.state] += 1
             else:
-                self._lose(DAMAGED if index + 1 in broken else NO_COPY, batches.run_id(batch.id, index))
-                entries += [] if status or index + 1 in broken else [Deleted(batch.id, index)]
+                raise contents.unsteady(batch.id)
         for number in sorted(number for number in broken if number > batch.runs):
             self._lose(DAMAGED, batches.run_id(batch.id, number - 1))
         return entries
@@ -205,7 +231,7 @@ class Recovery:
             self._stores.write(log, members[index], records)
 
         held = set[int]()
-        has_logs = archived or any(next(self._copies(batch.id, index), None) for index in indexes)
+        has_logs = archived or self._has_logs(batch, indexes)
         for index in range(batch.runs, batch.runs + batch.tables + batch.parts):
             if data := self._shared(batch, index, archived):
                 held.add(index)
@@ -214,12 +240,13 @@ class Recovery:
             write(index, [*([(Kind.JOB, 0, data)] if data else []), (Kind.END, 0, b"")])
         for index in indexes:
             part = batch.runs + batch.tables + bisect_right(details.later.part_ends, index - first_later)
+            has_begun = index < first_later or index in known.begun or batch.id in self._sources.archived
             if versions := self._versions(batch, index, archived):
                 write(index, self._choose(batch, index, versions, known).contents(self._unix_s))
-            elif index >= first_later and part in held:  # it waits to be admitted, and gets its job then
+            elif not has_begun and part in held:  # it waits to be admitted, and gets its job then
                 self._count_unfinished(batch, index, known)
             else:
-                write(index, [self._end_of_lost(batch, index, known, archived)])
+                write(index, [self._end_of_lost(batch, index, known)])
         slotted = [*range(first_later), *range(batch.runs, batch.runs + batch.tables + batch.parts)]
         slots = tuple(
             structs.replace(slot, members=members.get(index) or self._stores.place(batch.id))
@@ -274,9 +301,9 @@ class Recovery:
             self._states["unfinished"] += 1
             self._suppliers.update(needs.suppliers(batch.kind(index).models.values()))
 
-    def _end_of_lost(self, batch: Batch, index: int, known: Known, archived: list[ArchivedBatch]) -> Content:
+    def _end_of_lost(self, batch: Batch, index: int, known: Known) -> Content:
         run = batches.run_id(batch.id, index)
-        is_damaged = archived or batch.id in self._sources.unreadable
+        is_damaged = batch.id in self._sources.archived or batch.id in self._sources.unreadable
         self._lose(DAMAGED if is_damaged else NO_ARCHIVE if known.was_archived else NO_COPY, run)
         end = outline_of(run, batch, batch.slot(index, ()))
         end.state, end.error, end.ended_at = "failed", _LOST_ERROR, self._unix_s
@@ -307,4 +334,4 @@ class Recovery:
 
 def _age(item: tuple[str, Known]) -> tuple[float, str]:
     name, known = item
-    return known.record.submitted_at if known.record else 0.0, name
+    return known.rank or 0.0, name

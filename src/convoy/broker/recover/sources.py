@@ -4,12 +4,12 @@ Companies are known by name. So if two clusters' sources were mixed, each one's 
 results of their namesakes in the other. And a trial's folder in an archive has deletions that were not meant.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from convoy.broker.archive import contents
 from convoy.broker.archive.contents import Contents, Found
-from convoy.broker.archive.shelf import Shelf, clusters_in
+from convoy.broker.archive.shelf import NotInitialised, Shelf, clusters_in, is_a_clusters_folder
 from convoy.broker.directory import batches
 from convoy.broker.directory.entries import Inherited
 from convoy.broker.recover import old_directory
@@ -46,10 +46,15 @@ def gather(
     archives: Mapping[str, objects.Store],
     clusters: Sequence[str] = (),
     mix: bool = False,
+    abandoned: Collection[str] = (),
 ) -> Sources:
-    """`clusters` names the folders to read in the archives. With `mix`, sources need not be related."""
+    """`clusters` names the folders to read in the archives. With `mix`, sources need not be related.
+
+    `abandoned` are the clusters that earlier tries of this recovery have begun.
+    """
     histories = old_directory.read(stores)
     notes, doubtful = [*_notes(stores, histories)], [s for h in histories if h.has_gaps for s in h.stores]
+    doubtful += [] if histories else [store for store in stores if any(map(_is_run, store.logs()))]
     known, closings = old_directory.merge(histories), old_directory.closings(histories)
     sources = Sources(stores, [], known, {}, {}, set(), notes, doubtful, set(), closings)
     signs = {store.name: {store.cluster} - {""} for store in stores}
@@ -61,11 +66,14 @@ def gather(
     for history in histories:
         for store in history.stores:
             signs[store.name].update([str(history.founding)], history.batches)
-    chosen = _shelves(archives, clusters or {each.cluster for each in stores} - {""}, sources)
-    tombstones = set[str]()
+    named = {each.cluster for each in stores} - {""}
+    present = {name: _clusters(name, store, abandoned, sources) for name, store in archives.items()}
+    chosen = _shelves(archives, present, clusters or named, sources)
+    real, tombstones, kept = named.union(*present.values()), set[str](), set[str]()
     for cluster, shelves in chosen.items():
-        held = contents.read(shelves)
+        held = _read(shelves)
         writers = sorted({each.index.cluster for each in held.batches.values()} - {""})
+        real.update(writers, *(shelf.heirs() for shelf in shelves))
         if cluster == EARLY and len(writers) > 1 and not mix:
             raise Refused(
                 f"the archive has batches of the clusters {listed(writers)}; choose one with --cluster"
@@ -80,14 +88,31 @@ def gather(
                 sources.unclaimed.add(held.batches.pop(batch).batch.id)
         sources.shelves += shelves
         _take(held, sources)
-        tombstones |= held.tombstones
+        tombstones, kept = tombstones | held.tombstones, kept | held.kept
         sources.notes.append(f"Batches in the archive of cluster {cluster}: {len(held.batches):,}.")
         signs[f"the archive of cluster {cluster}"] = {cluster, *held.batches, *held.tombstones}
+    if archives and (unknown := sorted({*clusters} - real)):
+        raise Refused(
+            f"--cluster: no source has anything whole of {listed(unknown)}, only of {listed(sorted(real))}"
+        )
     if not mix:
         _require_related(signs)
-    for batch in sources.archived.keys() - tombstones:
+    for batch in (sources.archived.keys() | kept) - tombstones:
         _undo_expiry(sources.known[batch])
     return sources
+
+
+def _is_run(log: str) -> bool:
+    return batches.split(log)[1] is not None
+
+
+def _read(shelves: Sequence[Shelf]) -> Contents:
+    try:
+        return contents.read(shelves)
+    except NotInitialised:
+        raise OSError(
+            f"an archive gives no {shelves[0].folder}/readme.txt. If that is lost, put any file in its place"
+        ) from None
 
 
 def _notes(stores: Sequence[Store], histories: Sequence[History]) -> Iterator[str]:
@@ -99,14 +124,28 @@ def _notes(stores: Sequence[Store], histories: Sequence[History]) -> Iterator[st
             yield f"{store.name} has no directory that can be read."
 
 
+def _clusters(name: str, store: objects.Store, abandoned: Collection[str], sources: Sources) -> list[str]:
+    """Those that can be recovered from one archive."""
+    if is_a_clusters_folder(store):
+        raise Refused(f"{name} is one cluster's folder; give the archive, in which that lies as cluster-ID")
+    found = []
+    for cluster in clusters_in(store):
+        if cluster in abandoned or Shelf(store, cluster).is_half_recovered():
+            sources.notes.append(
+                f"{name} has cluster-{cluster} from a recovery that has not ended. It was not read."
+            )
+        else:
+            found.append(cluster)
+    return [*found, *[EARLY] * bool(Shelf(store, "").old_batches())]
+
+
 def _shelves(
-    archives: Mapping[str, objects.Store], wanted: Sequence[str] | set[str], sources: Sources
+    archives: Mapping[str, objects.Store],
+    held: Mapping[str, list[str]],
+    wanted: Collection[str],
+    sources: Sources,
 ) -> dict[str, list[Shelf]]:
     """By cluster. If nothing names one, the archives must have only one."""
-    held = {
-        name: [*clusters_in(store), *[EARLY] * bool(Shelf(store, "").old_batches())]
-        for name, store in archives.items()
-    }
     present = sorted({cluster for clusters in held.values() for cluster in clusters})
     if not wanted and len(present) > 1:
         raise Refused(
@@ -117,7 +156,9 @@ def _shelves(
     shelves: dict[str, list[Shelf]] = {}
     for name, store in archives.items():
         # The early batches are read through the shelf of the cluster that wrote them.
-        clusters = [each for each in sorted(wanted or present) if each in held[name] or EARLY in held[name]]
+        left_out = {*clusters_in(store)} - {*held[name]}
+        able = {*wanted, *present} - left_out if EARLY in held[name] else {*held[name]}
+        clusters = sorted(able.intersection(wanted or present))
         if not clusters:
             raise Refused(
                 f"the archive {name} has nothing of {listed(sorted(wanted)) or 'any cluster'}, but only "
@@ -139,8 +180,10 @@ def _take(held: Contents, sources: Sources) -> None:
     for name, found in held.batches.items():
         sources.archived.setdefault(name, []).append(found)
         (known := sources.known.setdefault(name, Known())).offer(found.batch)
-        if name in held.kept:
-            known.kept = known.kept or Act("somebody", found.batch.submitted_at)
+        known.rank = known.rank or found.rank
+    for name in held.kept:
+        known = sources.known.setdefault(name, Known())
+        known.kept = known.kept or Act("somebody", known.record.submitted_at if known.record else 0.0)
     for batch, index in map(batches.split, sorted(held.tombstones)):
         if batch:  # or else it is for expired rows, and has decided which index was found
             sources.known.setdefault(batch, Known()).deletions.setdefault(index, None)

@@ -59,7 +59,7 @@ def filling_note(cluster: Cluster, use: DiskUse) -> str | None:
     def is_held(batch: Batch) -> bool:
         return bool(batch.packed) and batch.id not in directory.seals
 
-    since_s, batches = now_s - _PACE_DAYS * _DAY_S, directory.batches.values()
+    since_s, batches = now_s - _PACE_DAYS * _DAY_S, directory.by_age()
     recent = list(filter(is_held, takewhile(lambda batch: batch.submitted_at > since_s, reversed(batches))))
     used_bytes = use.most_bytes + sum(batch.disk_use.most_bytes for batch in recent if batch.disk_use)
     days = 1 + round(max(now_s - recent[-1].submitted_at, 0) / _DAY_S) if recent else 1

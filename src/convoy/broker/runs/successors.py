@@ -31,26 +31,25 @@ _POLL_S = 0.02
 _NOT_COPIED = Kind.JOB, Kind.END, Kind.INHERITED
 
 
-def batch_for(directory: Directory, run: str, unix_s: float) -> Batch:
+def batch_for(directory: Directory, run: str) -> Batch:
     """Its id follows from the run's, so that proposing it twice makes one batch."""
     old, slot = directory.slot(run)
     later = Later([slot.name], [0], [structs.replace(slot, name="", members=())], [1])
     details = Details((), [f"it goes on from the rows of {run}, which lost most of its brokers"], later)
-    return Batch(
+    return structs.replace(
+        old,
         id=batches.batch_id(int.from_bytes(hashlib.sha256(run.encode()).digest())),
-        customer=old.customer,
-        key=f"the successor of {run}",
+        key=batches.SUCCESSOR_KEY + run,
         digest=b"",
-        submitted_at=unix_s,
-        priority=old.priority,
         runs=1,
-        packed=batches.pack(details),
-        submitted_by=old.submitted_by,
-        scouts=old.scouts,
-        secret=secrets.token_bytes(16),
         later=1,
-        cold=old.cold,
+        tables=0,
+        parts=0,
+        packed=batches.pack(details),
+        disk_use=None,
+        secret=secrets.token_bytes(16),
         continues=run,
+        name=None,  # like "last", that stands for the whole batch
     )
 
 
@@ -75,19 +74,23 @@ async def first_job(cluster: Cluster, tables: TableStore, run: str) -> bytes:
     """Of any run that had to wait for admission. Raises Unavailable while it cannot be had, or Refused."""
     if not (old := _predecessor(cluster.directory, run)):
         return await tables.first_job(run)
-    _require_kept(cluster.directory, old)
+    job = await tables.complete(msgpack.decode(await _last_job(cluster, old), type=Job))
+    return msgpack.encode(
+        structs.replace(job, id=run, batch=batches.split(run)[0], shared={}, first_hosts=(), second_hosts=())
+    )
+
+
+async def _last_job(cluster: Cluster, run: str) -> bytes:
+    if cluster.directory.fate(run) == "committed" and cluster.directory.seal_of(run):
+        return await cluster.archive.member("job", run)
+    _require_kept(cluster.directory, run)
     for peer in list(cluster.peers.beats):
         # Only a copy that has ended is sure to have the newest job.
-        if await cluster.peers.ask(peer, ReadEnded(old, 1), list[Record], _READ_S) and (
-            data := await cluster.peers.ask(peer, ReadJob(old), bytes, _READ_S)
-        ):
-            job = await tables.complete(msgpack.decode(data, type=Job))
-            return msgpack.encode(
-                structs.replace(
-                    job, id=run, batch=batches.split(run)[0], shared={}, first_hosts=(), second_hosts=()
-                )
-            )
-    raise Unavailable(f"no broker has the end of {old} yet")
+        if await cluster.peers.ask(peer, ReadEnded(run, 1), list[Record], _READ_S):
+            data: bytes | None = await cluster.peers.ask(peer, ReadJob(run), bytes, _READ_S)
+            if data:
+                return data
+    raise Unavailable(f"no broker has the end of {run} yet")
 
 
 def awaits_rows(cluster: Cluster, run: str) -> bool:

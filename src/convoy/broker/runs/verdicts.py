@@ -17,6 +17,7 @@ from convoy.broker.archive.reader import rows_are_gone
 from convoy.broker.base.tasks import Future
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Stage
+from convoy.broker.runs import successors
 from convoy.broker.runs.table_store import TableStore
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.scenario.model import limits
@@ -117,11 +118,11 @@ class Verdicts:
         found: dict[str, Any] = {}  # Raw is sent as it is, and the client decodes a Judgement
         by_judge: dict[str, list[Case]] = {}
         for case in (each for each in cases if cluster.directory.fate(each.run) == "committed"):
-            _, slot = cluster.directory.slot(case.run)
+            batch, slot = cluster.directory.slot(case.run)
             if brief and not (slot.has_rules or case.rules):
                 found[case.run] = Judgement()
                 continue
-            if self._is_unstarted(case):
+            if batch.parts and self._is_unstarted(case):
                 _, slot = cluster.directory.slot(self._tables.part_of(case.run)[0])
             judge = next(filter(willing.__contains__, slot.members), cluster.name)
             by_judge.setdefault(judge, []).append(case)
@@ -152,7 +153,7 @@ class Verdicts:
             case, job = cases.popleft(), None
             try:
                 if self._is_unstarted(case):
-                    job = Raw(await self._tables.first_job(case.run))
+                    job = Raw(await successors.first_job(self._cluster, self._tables, case.run))
                     size_bytes += len(job)
             except ConvoyError:
                 cases.clear()  # each is then asked for by itself, and that answer has the error

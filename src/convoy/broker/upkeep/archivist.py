@@ -158,7 +158,12 @@ class Archivist:
 
     async def _seal(self, file: str, index: Index, wanted: _Wanted) -> bool:
         replaces = wanted.seal.index if wanted.seal else None
-        entry = Archived(index.batch, file, index.ended_at, index.has_rows, replaces, wanted.rows_days)
+        if not replaces and self._directory.has_waiting_successor(index.batch):
+            return False
+        entry = Archived(
+            index.batch, file, index.ended_at, index.has_rows, replaces, wanted.rows_days,
+            spares_successors=not replaces,
+        )  # fmt: skip
         await self._cluster.directory_log.propose(entry)
         if self._directory.seals.get(index.batch) != entry:
             return False

@@ -89,7 +89,7 @@ async def rebuild(cluster: Cluster) -> None:
         for run in runs:  # first, so that the old run's end can name its successor
             is_wanted = _keeper(found[run])[1].has_saved_job and not directory.cancellation(run)
             if is_wanted and run not in directory.successors and directory.log_fate(run) == "committed":
-                await cluster.directory_log.propose(successors.batch_for(directory, run, cluster.unix_s()))
+                await cluster.directory_log.propose(successors.batch_for(directory, run))
         await cluster.directory_log.propose(LogsLost(keepers, runs, version))
         by_keeper = defaultdict(list)
         for log in found.keys() & directory.keepers.keys():

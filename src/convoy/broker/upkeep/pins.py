@@ -88,13 +88,14 @@ class Pinning:
 
     async def survey(self) -> None:
         logs, directory, tasks = self._cluster.logs, self._cluster.directory, self._cluster.tasks
-        names, unread = logs.unended(), []
+        continued = set(filter(directory.is_continued, directory.successors))  # they pin for their successors
+        names, unread = [*logs.unended(), *sorted(continued)], []
         found: dict[str, SupplierPins] = {}
         shared = {pins: pins for pins in self._of_run.values()}  # a night's runs nearly all pin the same
         complete = logs.caught_up() and not logs.losses
 
         def look(run: str) -> None:
-            if run == DIRECTORY or logs.ended(run):
+            if run == DIRECTORY or (logs.ended(run) and run not in continued):
                 return
             if run in self._of_run:
                 found[run] = self._of_run[run]
@@ -130,7 +131,8 @@ class Pinning:
         """A run that had to wait needs no look at its log, which may be empty yet."""
         batch_id, index = split(run)
         batch = self._cluster.directory.batches[batch_id]
-        return self._pins_backlog(batch_id) and (index or 0) >= batch.runs - batch.later
+        has_waited = not batch.continues and (index or 0) >= batch.runs - batch.later
+        return has_waited and self._pins_backlog(batch_id)
 
     def _pins_backlog(self, batch: str) -> bool:
         """Whether the builds stay pinned of all its runs that had to wait."""

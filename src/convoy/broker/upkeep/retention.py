@@ -53,8 +53,9 @@ class Retention:
             ended_unix_s = await self.ended_unix_s(batch)
             if self._is_due(batch, directory.retention_days, ended_unix_s):  # which may have changed
                 act = Act(BY_RETENTION, self._cluster.unix_s())
-                entry = Deleted(batch.id, None, act, self._directory.retention_days)
-                await self._cluster.directory_log.propose(entry)
+                entry = Deleted(batch.id, None, act, directory.retention_days, spares_successors=True)
+                if not directory.has_waiting_successor(batch.id):
+                    await self._cluster.directory_log.propose(entry)
 
     def rows_due(self, batch: Batch, ended_unix_s: float) -> float | None:
         """The setting by which its rows are to go now, if any."""

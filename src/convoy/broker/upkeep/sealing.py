@@ -11,10 +11,11 @@ from msgspec import msgpack, structs
 from convoy.broker.archive import files
 from convoy.broker.archive.files import Index, Key, Members, Part, Piece
 from convoy.broker.archive.reader import was_lost
-from convoy.broker.archive.stores import Missing, Spoilt
+from convoy.broker.archive.stores import Missing
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.batches import Batch
+from convoy.broker.runs import successors
 from convoy.broker.runs.reading import ask_replicas, exchange_records
 from convoy.broker.runs.status import Surveyor
 from convoy.broker.runs.table_store import TableStore
@@ -46,6 +47,7 @@ def new_index(cluster: Cluster, batch: Batch, ended_at: float) -> Index:
         without=sorted(index + 1 for index in cluster.directory.deleted_runs(batch.id)),
         cluster=cluster.archive.stores.cluster,
         record=msgpack.encode(batch),
+        rank=cluster.directory.ranks()[batch.id],
     )
 
 
@@ -148,7 +150,7 @@ class Sealer:
             return None, {}, []
         if directory.stage(run) is Stage.DROPPED:
             with suppress(Refused):  # likewise
-                return await self._tables.first_job(run), {}, []
+                return await successors.first_job(self._cluster, self._tables, run), {}, []
             return None, {}, []
         job = await self._ask(ReadJob(run, status.served_step >= 0), bytes)
         ask = partial(self._ask, answer_type=bytes)
@@ -196,10 +198,7 @@ class Sealer:
         return await writer.finish()
 
     async def _figures(self, old: Index, number: int) -> Judgement | None:
-        """A run whose files are damaged in every archive has none, and holds up no other.
-
-        A file that is merely absent may come back, so the batch's rows wait for it.
-        """
+        """A file that cannot be read may come back, even one with wrong bytes. All the rows wait for it."""
         archive, run = self._cluster.archive, f"{old.batch}-{number}"
         try:
             status = msgpack.decode(await archive.member("status", run), type=RunStatus)
@@ -214,8 +213,6 @@ class Sealer:
                 for part in _PARTS_OF_A_RUN:
                     async for _ in archive.members(old, part, number):
                         pass
-            except Spoilt:
-                return Judgement(error=f"the files of {run} were damaged when its rows expired", refused=True)
             except Missing as error:
                 raise Missing(f"{error}, so no rows expire until it is back, or {run} is deleted") from None
             raise
