@@ -10,7 +10,7 @@ They still missed deep stacks, groups of over 16 units, blocks of over 4 KiB, an
 
 Only models that may share a process have neighbours, and `sandbox/sharing.py` already limits what those import. They have one thread, and never hand libc a block to free.
 So their heap needs no lock, and libc needs no change: the model's library and libstdc++ are bound to `native/own_memory.c`, and `free` tells blocks apart by their addresses.
-Each call of such a unit switches to a stack as large as the process's limit, with a guard below it.
+Each call of such a unit switches to a stack as large as the process's limit, with a reserve below it. [Large blocks](large-blocks.md) are mappings.
 
 A model that needs a process to itself keeps that one's stack and heap, as its runtime may check their bounds or pass blocks to libc. The reference now runs it in a runner, as a host does.
 Before its first calls the heap's gaps are used up, as before, and now the heap's top is given back too. So its first blocks are new pages, with no blanking.

@@ -87,10 +87,10 @@ def watch_addresses(is_probe: bool, /) -> None:
     """Starts a thread that notes the socket addresses that this one and its heirs use. Raises OSError."""
 
 def note_steps_from(progress_fd: int, /) -> None:
-    """For `noted_addresses`, if addresses are watched."""
+    """For `take_addresses`, if addresses are watched."""
 
-def noted_addresses() -> bytes:
-    """Each distinct use so far, in order: a letter, the address padded to 111 bytes, and an Int64 step."""
+def take_addresses() -> bytes:
+    """The new uses, in order: a letter, the address padded to 111 bytes, and an Int64 step."""
 
 def count_loads() -> int:
     """How many libraries this process has ever loaded."""

@@ -1,7 +1,11 @@
 """A unit that shares its process has a stack and a heap of its own, in a runner and outside (bug 1931)."""
 
+import os
+import resource
 import shutil
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 from support import snippets
@@ -11,14 +15,17 @@ from convoy.fmi.probe.describe import unpack
 from convoy.fmi.run.group import Group
 from convoy.scenario.model.plan import GroupSpec
 
+MIB = 1 << 20
+
+
+def here(folder, *members):
+    spec = GroupSpec(STEP_S, tuple(each for _, each in members), 1, len(members))
+    return started(Group(spec, [each for each, _ in members], folder))
+
 
 @pytest.fixture(params=["runner", "this process"])
 def grouped(request, contained, tmp_path):
-    def here(*members):
-        spec = GroupSpec(STEP_S, tuple(each for _, each in members), 1, len(members))
-        return started(Group(spec, [each for each, _ in members], tmp_path))
-
-    return contained if request.param == "runner" else here
+    return contained if request.param == "runner" else lambda *members: here(tmp_path, *members)
 
 
 def sharing(tmp_path, top="", start="", step="", link=()):
@@ -160,3 +167,164 @@ def test_a_neighbour_that_ignores_its_place_changes_no_row(contained, tmp_path, 
     assert near.ignores_place and built.ignores_place == ("fetestexcept" in step)
     among = take(contained(unit(near, "a"), unit(built), unit(near, "b")), [0] * 3)[1::3]
     assert among == take(contained(unit(built)), [0] * 3)
+
+
+def in_new_process(function, *arguments):
+    """What a function of this file prints there."""
+    call = f"import runpy; runpy.run_path({__file__!r})[{function.__name__!r}](*{arguments!r})"
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    return subprocess.check_output([sys.executable, "-c", call], env=environment, text=True)
+
+
+def test_two_large_work_arrays_never_use_up_the_heap(grouped, tmp_path):
+    """Bug 5100."""
+    step = """for (int i = 0; i < 34000; i++) {
+        void *volatile a = malloc(3100 * 3100 * 8), *volatile b = malloc(2950 * 2950 * 8);
+        y += !a + !b, free(a), free(b); }"""
+    assert take(grouped(unit(sharing(tmp_path, step=step))), [0]) == [0]
+
+
+@pytest.mark.skipif(
+    Path("/proc/sys/vm/overcommit_memory").read_text() == "2\n",
+    reason="this machine grants no more memory than it has",
+)
+def test_it_can_hold_any_number_of_large_blocks(grouped, tmp_path):
+    step = """static long *all[2500];
+        for (int i = 0; i < 2500; i++) *(all[i] = malloc(32 << 20)) = i;
+        for (int i = 0; i < 2500; i++) y += *all[i] != i, free(all[i]);"""
+    assert take(grouped(unit(sharing(tmp_path, step=step))), [0, 0]) == [0, 0]
+
+
+@pytest.mark.parametrize("histories", [1, 3])
+def test_a_growing_history_seldom_moves(grouped, tmp_path, histories):
+    """Bug 5105."""
+    step = f"""static char *all[{histories}];
+        for (long size = 1 << 20; size < 100 << 20 && y < 1000; size += 50000)
+            for (int i = 0; i < {histories}; i++) {{
+                char *before = all[i];
+                y += (all[i] = realloc(all[i], size)) != before;
+            }}"""
+    assert take(grouped(unit(sharing(tmp_path, step=step))), [0])[0] < 25 * histories
+
+
+def test_large_blocks_are_alike_in_a_scout_and_after_a_restore(contained, tmp_path):
+    step = """static long *p, size;
+        long last = p && size < u ? p[size / 8 - 1] : 0;
+        p = realloc(p, u);
+        y = (long)p + (last && p[size / 8 - 1] != last) + p[0]++;
+        p[(size = u) / 8 - 1] = 7;"""
+    group, sizes = contained(sharing(tmp_path, step=step)), [n * MIB for n in (50, 200, 20, 90, 1, 40)]
+    take(group, [40 * MIB])
+    group.save(tmp_path / "image")
+    scouted = floats(group.scout(pack(sizes), len(sizes), 60, insist=True).signals)
+    assert take(group, sizes) == scouted
+    assert [each % 16 for each in scouted] == [1, 2, 3, 4, 5, 6]
+    group.restore(tmp_path / "image")
+    assert take(group, sizes) == scouted
+
+
+# Takes, resizes and frees blocks, and touches their ends. It gives the count of refusals and of wrong bytes.
+TRACE = """
+static struct { unsigned char *at, mark; size_t size; } all[400];
+static unsigned seed;
+static size_t below(size_t most) { return ((size_t)rand_r(&seed) << 31 | rand_r(&seed)) % most; }
+static long trace(unsigned first, long calls) {
+    long wrong = 0;
+    for (seed = first; calls--;) {
+        size_t index = below(400), how = below(8);
+        size_t bits = index < 2 ? 28 + below(3) : 1 + below(index < 8 ? 26 : 18);
+        typeof(*all) *it = all + index;
+        size_t size = how < 3 ? it->size + 1 + below(3000) : 1 + below(1L << bits);
+        if (it->at) wrong += it->at[0] != it->mark || it->at[it->size - 1] != it->mark;
+        unsigned char *at = how < 4 ? realloc(it->at, size) : (free(it->at), how < 6 ? malloc(size)
+            : how < 7 ? calloc(size, 1) : aligned_alloc(4096, size));
+        if (!at) return wrong + 1 + calls;
+        if (how < 4 && it->at) wrong += at[0] != it->mark || size > it->size && at[it->size - 1] != it->mark;
+        if (how == 6) wrong += at[0] || at[size / 2] || at[size - 1];
+        it->at = at, it->size = size, at[0] = at[size - 1] = it->mark = 1 + below(255);
+    }
+    return wrong;
+}"""
+
+
+def _peaks_kib():
+    with open("/proc/self/status") as lines:
+        found = dict(line.split()[:2] for line in lines if line.startswith("Vm"))
+    return int(found["VmPeak:"]), int(found["VmHWM:"])
+
+
+def print_costs_of_trace(folder, seed, has_glibc, calls=50_000):
+    """Its errors, and the peaks of what it maps and touches. A copy touches what it writes."""
+    leaves = "getpid();" * has_glibc  # which gets it the process's heap
+    fmu = snippets.build(Path(folder, "m.fmu"), TRACE, leaves, f"y = trace({seed}, {calls});")
+    built = unpack(fmu, Path(folder, "m"))
+    assert bool(built.own_process) == has_glibc
+    group = here(Path(folder), unit(built))
+    before = _peaks_kib()
+    print(*take(group, [0]), *(after - first for first, after in zip(before, _peaks_kib(), strict=True)))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_trace_of_calls_costs_at_most_twice_what_it_does_with_glibc(tmp_path, seed):
+    (wrong, *ours), (glibcs_wrong, *glibcs) = (
+        map(float, in_new_process(print_costs_of_trace, str(tmp_path / name), seed, name == "glibc").split())
+        for name in ("ours", "glibc")
+    )
+    assert wrong == glibcs_wrong == 0
+    assert glibcs[0] > 1 << 20  # a gigabyte
+    assert all(cost <= 2 * glibcs_cost for cost, glibcs_cost in zip(ours, glibcs, strict=True))
+
+
+WHERE = "int local; y = (long)&local;"
+
+
+def _usable_below(stack, pid):
+    """How far it is from a stack's bottom to the next mapping that can be read or written."""
+    with open(f"/proc/{pid}/maps") as lines:
+        usable = (line.split()[0].split("-") for line in lines if line.split()[1] != "---p")
+        spans = [(int(start, 16), int(end, 16)) for start, end in usable]
+    (at,) = (at for at, (start, end) in enumerate(spans) if start <= stack < end)
+    return spans[at][0] - spans[at - 1][1]
+
+
+def print_least_reserve(folder, limit_bytes):
+    if limit_bytes:
+        resource.setrlimit(resource.RLIMIT_AS, (limit_bytes, limit_bytes))
+    built = sharing(Path(folder), step=f"malloc(70 << 20); {WHERE}")
+    groups = [here(Path(folder), *(unit(built, f"u{n}") for n in range(3))) for _ in range(2)]
+    stacks = [stack for group in groups for stack in take(group, [0])]
+    print(min(_usable_below(stack, "self") for stack in stacks))
+
+
+@pytest.mark.parametrize("limit_bytes", [0, 12 << 30])
+def test_nothing_lies_within_a_frames_reach_below_a_stack(tmp_path, limit_bytes):
+    """Bug 5101."""
+    assert int(in_new_process(print_least_reserve, str(tmp_path), limit_bytes)) >= 16 << 30
+
+
+def test_nor_in_a_runner(contained, tmp_path):
+    built = sharing(tmp_path, step=WHERE)
+    group = contained(*(unit(built, f"u{n}") for n in range(3)))
+    assert min(_usable_below(stack, group.pid) for stack in take(group, [0])) >= 16 << 30
+
+
+@pytest.mark.parametrize(
+    "top",
+    ["", "static char pool[1 << 16], *end = pool; void *malloc(size_t n) { return (end += n) - n; }"],
+    ids=["plain", "an allocator"],
+)
+def test_each_unit_has_its_own_text_of_a_variable(grouped, tmp_path, monkeypatch, top):
+    """Bug 5102. As in a process of its own, a unit finds its own cuts again."""
+    monkeypatch.setenv("FACTORS", "2,3,5")
+    step = """char *rest, *each = strtok_r(getenv("FACTORS"), ",", &rest);
+        for (y = !getenv("FACTOR"); each; each = strtok_r(0, ",", &rest)) y *= atoi(each);"""
+    built = sharing(tmp_path, top, step=step)
+    assert take(grouped(unit(built, "a"), unit(built, "b")), [0, 0]) == [30, 30, 2, 2]
+
+
+def test_a_library_that_wants_to_run_code_on_its_stack_can(tmp_path):
+    """Bug 5104."""
+    top = "static double apply(double (*f)(double), double x) { return f(x); }"
+    step = "double add(double x) { return x + h; } y = apply(add, u);"
+    built = sharing(tmp_path, top, step=step, link=["-Wl,-z,execstack"])
+    assert take(here(tmp_path, unit(built, "a"), unit(built, "b")), [1]) == [1 + STEP_S] * 2

@@ -7,7 +7,6 @@
 #include <linux/audit.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
-#include <stdatomic.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -20,7 +19,9 @@
 #include <sys/un.h>
 
 #include "neighbours.h"
+#include "own_call.h"
 #include "own_thread.h"
+#include "trouble.h"
 
 #if defined(__x86_64__)
 #define ARCHITECTURE AUDIT_ARCH_X86_64
@@ -29,7 +30,7 @@ enum { SOCKET_OF_32_BITS = 359 };
 #define ARCHITECTURE AUDIT_ARCH_AARCH64
 enum { SOCKET_OF_32_BITS = 281 };
 #endif
-enum { SOCKETCALL = 102, MOST_NOTES = 2048, SWITCH_AT_ONCE = 1 };
+enum { SOCKETCALL = 102, FIRST_ROOM = 2048, HASHES = 1 << 12, SWITCH_AT_ONCE = 1 };
 
 typedef struct {
     /* 'c' it connects to the address, 'd' it sends a datagram there, 's' it serves, '?' unknown;
@@ -39,18 +40,34 @@ typedef struct {
     int64_t step; /* that was begun last, at its first use */
 } Note;
 
-static Note notes[MOST_NOTES];
-static atomic_int count;
+/* Those that Python has not taken yet. They lie in a mapping, as the model's threads may hold malloc's locks. */
+static Note *notes;
+static size_t count, room;
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static int listener;
 static volatile Progress *_Atomic progress;
 
+static void make_room(void) {
+    size_t bytes = room * sizeof *notes;
+    long larger = room ? OWN_CALL(SYS_mremap, notes, bytes, 2 * bytes, MREMAP_MAYMOVE)
+                       : OWN_CALL(SYS_mmap, NULL, FIRST_ROOM * sizeof *notes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+    if (larger == -1) trouble_end(ENOMEM);
+    notes = (Note *)larger, room = room ? 2 * room : FIRST_ROOM;
+}
+
+/* Most repeats are left out, by the latest note with the same hash. No other note ever is. */
 static void keep(Note note) {
-    for (int i = 0; i < count; i++)
-        if (!memcmp(&notes[i], &note, offsetof(Note, step))) return;
-    if (count == MOST_NOTES) return;
-    notes[count] = count == MOST_NOTES - 1 ? (Note){'?'} : note;
-    notes[count].step = progress ? progress->step : 0;
-    count++;
+    static size_t latest[HASHES];
+    uint32_t hash = 0;
+    for (size_t i = 0; i < offsetof(Note, step); i++) hash = (hash ^ ((unsigned char *)&note)[i]) * 16777619;
+    size_t *like = latest + (hash ^ hash >> 16) % HASHES;
+    note.step = progress ? progress->step : 0;
+    pthread_mutex_lock(&lock);
+    if (*like >= count || memcmp(notes + *like, &note, offsetof(Note, step))) {
+        if (count == room) make_room();
+        notes[*like = count++] = note;
+    }
+    pthread_mutex_unlock(&lock);
 }
 
 static bool peek(pid_t caller, uintptr_t from, void *to, size_t size) {
@@ -156,6 +173,7 @@ PyObject *watch_addresses(PyObject *module, PyObject *is_probe) {
         (listener = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &program)) < 0)
         return PyErr_SetFromErrno(PyExc_OSError);
     ioctl(listener, SECCOMP_IOW(4, __u64), SWITCH_AT_ONCE); /* from Linux 6.6 */
+    make_room(); /* before a model can lower its limits */
     if (!start_own_thread(watch)) return PyErr_SetFromErrno(PyExc_OSError);
     Py_RETURN_NONE;
 }
@@ -170,6 +188,10 @@ PyObject *note_steps_from(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-PyObject *noted_addresses(PyObject *module, PyObject *unused) {
-    return PyBytes_FromStringAndSize((char *)notes, count * sizeof(Note));
+PyObject *take_addresses(PyObject *module, PyObject *unused) {
+    pthread_mutex_lock(&lock);
+    PyObject *taken = PyBytes_FromStringAndSize((char *)notes, count * sizeof(Note));
+    if (taken) count = 0;
+    pthread_mutex_unlock(&lock);
+    return taken;
 }

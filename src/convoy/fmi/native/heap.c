@@ -1,7 +1,8 @@
 /* A heap for one unit, so that what it finds in a new block is never what another unit, or Python, has left there.
  *
  * A block's place and contents follow from the unit's own calls alone. Nothing is wiped, and no page is touched that the
- * model does not ask for. Free neighbours are merged, and free blocks are listed by size.
+ * model does not ask for. Free neighbours are merged, and free blocks are listed by size. A large block is a segment by itself,
+ * which is mapped, moved and unmapped with it, as in glibc.
  *
  * A block is a word with its size and flags, and then its room. As in glibc, that is a multiple of 16 bytes plus 8, on which
  * some careless models rely. A free block has its list's links at the start of its room, and its size in its last word.
@@ -18,12 +19,13 @@
 
 #include "own_call.h"
 #include "plots.h"
+#include "segments.h"
 
 enum { WORD = sizeof(size_t), GRAIN = 16, LEAST_BLOCK = 32 };
-enum { IS_FREE = 1, FOLLOWS_FREE = 2, IS_LAST = 4, FLAGS = GRAIN - 1 }; /* a last one has no size at its end */
+enum { IS_FREE = 1, FOLLOWS_FREE = 2, IS_LAST = 4, IS_LARGE = 8, FLAGS = GRAIN - 1 }; /* a last one has no size at its end */
 enum { EXACT_LISTS = 64, LISTS = 256 }; /* the others have a quarter of a power of 2 each */
-enum { USUAL_SEGMENT_BYTES = 64 << 20, MOST_SEGMENTS = 1 << 15 };
-enum { LEAST_RELEASED_BYTES = 256 << 10, MOST_KEPT_BYTES = 32 << 20, LARGEST_PAGE_BYTES = 64 << 10 };
+enum { USUAL_SEGMENT_BYTES = 64 << 20, LARGE_BYTES = 32 << 20 }; /* from there on, glibc too always maps a block apart */
+enum { LEAST_RELEASED_BYTES = 256 << 10, LEAST_ROOMY_BYTES = 256 << 10, LARGEST_PAGE_BYTES = 64 << 10 };
 static const size_t MOST_BYTES = (size_t)1 << 46;
 
 typedef struct Block {
@@ -33,30 +35,10 @@ typedef struct Block {
 
 struct Heap {
     int plot;
-    size_t mapped_bytes;
     size_t released_from; /* a block so large gives its pages back as it is freed */
     uint64_t has_blocks[LISTS / 64];
     Block *lists[LISTS];
 };
-
-/* One mapping, of any unit's heap. None is ever unmapped, as a library may free blocks until its process ends. */
-typedef struct {
-    char *start, *end;
-    char *untouched; /* from here on it has only zeros */
-    Heap *heap;
-} Segment;
-
-static Segment segments[MOST_SEGMENTS];
-static _Atomic size_t segment_count;
-static bool keeps_pages;
-
-void heaps_keep_pages(void) { keeps_pages = true; }
-
-static Segment *segment_of(const void *address) {
-    for (Segment *each = segments + MIN(segment_count, MOST_SEGMENTS); each-- > segments;)
-        if (each->start <= (char *)address && (char *)address < each->end) return each;
-    return NULL;
-}
 
 Heap *heap_of(const void *block) {
     Segment *segment = segment_of(block);
@@ -122,25 +104,47 @@ static size_t trim(Heap *heap, Block *block, size_t size) {
     return untouched - room_of(block);
 }
 
-/* Its first `skipped_bytes` are left out. With no `heap`, a new one comes after those. */
-static Heap *add_segment(Heap *heap, int plot, size_t bytes, size_t skipped_bytes) {
-    char *start = plot_map_segment(plot, heap ? heap->mapped_bytes : 0, bytes);
-    if (start == MAP_FAILED) return NULL;
-    size_t index = segment_count++;
-    if (index >= MOST_SEGMENTS) return munmap(start, bytes), NULL;
-    if (!heap) {
-        OWN_CALL(SYS_madvise, start, bytes, MADV_NOHUGEPAGE); /* or the smallest unit would take 2 MiB */
-        heap = (Heap *)(start + skipped_bytes), skipped_bytes += roundup(sizeof *heap, 64);
-        heap->plot = plot, heap->released_from = LEAST_RELEASED_BYTES;
-    }
-    heap->mapped_bytes += bytes;
-    Block *all = (Block *)(start + skipped_bytes + WORD);
-    all->head = bytes - skipped_bytes - GRAIN + IS_LAST;
-    segments[index] = (Segment){start, start + bytes, room_of(all), heap};
-    return list(heap, all), heap;
+/* The one block that fills a segment, from a room at that offset on. */
+static Block *fill(Segment *segment, size_t offset, int flags) {
+    Block *all = block_of(segment->start + offset);
+    all->head = segment->end - room_of(all) + IS_LAST + flags;
+    return all;
 }
 
-Heap *heap_new(int plot, size_t skipped_bytes) { return add_segment(NULL, plot, FIRST_SEGMENT_BYTES, skipped_bytes); }
+static void adopt(Heap *heap, Segment *segment, size_t skipped_bytes) {
+    Block *all = fill(segment, skipped_bytes + GRAIN, 0);
+    segment->heap = heap, segment->untouched = room_of(all);
+    list(heap, all);
+}
+
+/* Its first segment is never unmapped, as a library may free blocks until its process ends. */
+Heap *heap_new(int plot, size_t skipped_bytes) {
+    Segment *segment = segment_new(plot, FIRST_SEGMENT_BYTES, true);
+    if (!segment) return NULL;
+    OWN_CALL(SYS_madvise, segment->start, FIRST_SEGMENT_BYTES, MADV_NOHUGEPAGE); /* or the smallest unit would take 2 MiB */
+    Heap *heap = (Heap *)(segment->start + skipped_bytes);
+    heap->plot = plot, heap->released_from = LEAST_RELEASED_BYTES;
+    return adopt(heap, segment, skipped_bytes + roundup(sizeof *heap, 64)), heap;
+}
+
+static size_t segment_bytes_for(size_t offset, size_t size) { return roundup(offset + size, LARGEST_PAGE_BYTES); }
+
+static void *take_large(Heap *heap, size_t size, size_t alignment) {
+    Segment *segment = segment_new(heap->plot, segment_bytes_for(MAX(alignment, GRAIN), size), false);
+    if (!segment) return errno = ENOMEM, NULL;
+    uintptr_t start = (uintptr_t)segment->start;
+    segment->heap = heap;
+    return room_of(fill(segment, roundup(start + GRAIN, alignment) - start, IS_LARGE));
+}
+
+/* NULL leaves it as it was. */
+static void *resize_large(Heap *heap, Block *block, size_t size) {
+    Segment *segment = segment_of(block);
+    size_t offset = room_of(block) - segment->start, bytes = segment_bytes_for(offset, size);
+    if (size < size_of(block)) segment_shrink(segment, bytes);
+    else if (!segment_grow(segment, heap->plot, bytes)) return NULL;
+    return room_of(fill(segment, offset, IS_LARGE));
+}
 
 /* The newest of its own list if that is large enough, and otherwise one of the next list that has any. */
 static Block *find(const Heap *heap, size_t size) {
@@ -156,9 +160,10 @@ static Block *find(const Heap *heap, size_t size) {
 void *heap_take(Heap *heap, size_t room_bytes, size_t alignment, bool is_zeroed) {
     if (room_bytes > MOST_BYTES || alignment > MOST_BYTES) return errno = ENOMEM, NULL;
     size_t size = size_for(room_bytes), sought = size + (alignment > GRAIN ? alignment + LEAST_BLOCK : 0);
+    if (sought >= LARGE_BYTES) return take_large(heap, size, alignment);
     Block *block = find(heap, sought);
-    size_t segment_bytes = MAX(roundup(sought + GRAIN, LARGEST_PAGE_BYTES), USUAL_SEGMENT_BYTES);
-    if (!block && add_segment(heap, heap->plot, segment_bytes, 0)) block = find(heap, sought);
+    Segment *added = block ? NULL : segment_new(heap->plot, USUAL_SEGMENT_BYTES, false);
+    if (added) adopt(heap, added, 0), block = find(heap, sought);
     if (!block) return errno = ENOMEM, NULL;
     unlist(heap, block);
     if ((uintptr_t)room_of(block) & (alignment - 1)) {
@@ -173,33 +178,54 @@ void *heap_take(Heap *heap, size_t room_bytes, size_t alignment, bool is_zeroed)
 
 /* So that no image holds what a model needed only for its start. One that frees as much again keeps it, as with glibc. */
 static void release_pages(Heap *heap, Block *block) {
-    heap->released_from = MIN(size_of(block) + 1, MOST_KEPT_BYTES);
-    char *start = room_of(block), *end = start + size_of(block) - WORD;
-    char *first = (char *)roundup((uintptr_t)start, getpagesize()), *last = end - (uintptr_t)end % getpagesize();
-    memset(start, 0, first - start), memset(last, 0, end - last); /* or what is left would depend on its address */
-    OWN_CALL(SYS_madvise, first, last - first, MADV_DONTNEED);
+    heap->released_from = MIN(size_of(block) + 1, LARGE_BYTES);
+    segment_release(room_of(block), room_of(block) + size_of(block) - WORD);
+}
+
+static bool fills_segment(const Block *block) { return size_of(block) == USUAL_SEGMENT_BYTES - GRAIN; }
+
+/* One is kept, or a model at a segment's edge would map and unmap it in every step. */
+static bool has_empty_segment(const Heap *heap) {
+    const Block *each = heap->lists[list_of(USUAL_SEGMENT_BYTES - GRAIN)];
+    while (each && !fills_segment(each)) each = each->next;
+    return each;
 }
 
 void heap_give_back(Heap *heap, void *room) {
     Block *block = block_of(room);
     if (block->head & IS_FREE) __builtin_abort(); /* it is freed twice */
-    if (size_of(block) >= heap->released_from && !keeps_pages) release_pages(heap, block);
+    if (block->head & IS_LARGE) return segment_shrink(segment_of(block), 0);
+    if (size_of(block) >= heap->released_from) release_pages(heap, block);
     absorb_next_if_free(heap, block);
     if (block->head & FOLLOWS_FREE) {
         Block *before = (Block *)((char *)block - ((size_t *)block)[-1]);
         unlist(heap, before), absorb(before, block);
         block->head |= IS_FREE, block = before;
     }
-    list(heap, block);
+    if (fills_segment(block) && has_empty_segment(heap)) segment_shrink(segment_of(block), 0);
+    else list(heap, block);
 }
 
+/* NULL leaves it as it was. */
+static void *move(Heap *heap, Block *block, size_t size) {
+    void *moved = block->head & IS_LARGE && size > size_of(block) ? resize_large(heap, block, size) : NULL;
+    if (moved || !(moved = heap_take(heap, size - WORD, GRAIN, false))) return moved;
+    memcpy(moved, room_of(block), MIN(size, size_of(block)) - WORD);
+    return heap_give_back(heap, room_of(block)), moved;
+}
+
+/* A long block that must move gets a quarter more, and keeps that. So one that grows little by little seldom moves. */
 void *heap_resize(Heap *heap, void *room, size_t room_bytes) {
     if (room_bytes > MOST_BYTES) return errno = ENOMEM, NULL;
     Block *block = block_of(room), *next = after(block);
-    size_t size = size_for(room_bytes), kept_bytes = size_of(block) - WORD;
-    if (size > size_of(block) && next && next->head & IS_FREE && size <= size_of(block) + size_of(next)) absorb_next_if_free(heap, block);
-    if (size <= size_of(block)) return trim(heap, block, size), room;
-    void *moved = heap_take(heap, room_bytes, GRAIN, false);
-    if (moved) memcpy(moved, room, kept_bytes), heap_give_back(heap, room);
-    return moved;
+    size_t size = size_for(room_bytes), old_size = size_of(block);
+    bool is_roomy = old_size >= LEAST_ROOMY_BYTES;
+    if (size <= old_size) {
+        if (is_roomy && size >= old_size / 4 * 3) return room;
+        if (!(block->head & IS_LARGE)) return trim(heap, block, size), room;
+        return (size < LARGE_BYTES / 2 ? move(heap, block, size) : NULL) ?: resize_large(heap, block, size);
+    }
+    if (next && next->head & IS_FREE && size <= old_size + size_of(next)) return absorb_next_if_free(heap, block), trim(heap, block, size), room;
+    size_t roomy_size = size_for(old_size + old_size / 4);
+    return (is_roomy && roomy_size > size ? move(heap, block, roomy_size) : NULL) ?: move(heap, block, size);
 }

@@ -14,6 +14,4 @@ Heap *heap_of(const void *block); /* NULL if it is another allocator's */
 void *heap_resize(Heap *, void *block, size_t size);
 void heap_give_back(Heap *, void *block);
 
-void heaps_keep_pages(void); /* from now on, as a scout that rewinds cannot give any to the kernel */
-
 #endif

@@ -107,11 +107,11 @@ static void rebind(const Object *object) {
 }
 
 /* By name, as a library that Python has loaded is bound lazily. */
-static void bind_allocators(const Object *object) {
+static void bind(const Object *object, void *(*ours_for)(const char *name)) {
     EACH_RELOCATION(each, object) {
         const Elf64_Sym *symbol = object->symbols + ELF64_R_SYM(each->r_info);
         if (!HOLDS_ADDRESS(ELF64_R_TYPE(each->r_info)) || symbol->st_shndx != SHN_UNDEF) continue;
-        void *ours = own_allocator(object->names + symbol->st_name), **slot = (void **)(object->base + each->r_offset);
+        void *ours = ours_for(object->names + symbol->st_name), **slot = (void **)(object->base + each->r_offset);
         if (ours && *slot != ours) object_write(object, slot, (uintptr_t)ours);
     }
 }
@@ -119,15 +119,26 @@ static void bind_allocators(const Object *object) {
 static int bind_if_cpps(struct dl_phdr_info *info, size_t size, void *model) {
     if (!strstr(info->dlpi_name, "/libstdc++.so")) return 0;
     Object object = object_of(info);
-    if (object_needs(model, &object)) bind_allocators(&object);
+    if (object_needs(model, &object)) bind(&object, own_allocator);
     return 0;
 }
 
+static void *own_reader_of_variables(const char *name) { return strcmp(name, "getenv") ? NULL : own_getenv; }
+
+/* As for the trampolines of nested functions. To ld.so, a library that does not say wants it too. */
+static bool wants_code_on_stack(const Object *object) {
+    for (const Elf64_Phdr *each = object->parts; each < object->parts_end; each++)
+        if (each->p_type == PT_GNU_STACK) return each->p_flags & PF_X;
+    return true;
+}
+
 /* libstdc++ has `new` and `delete`. Its own constructors have run by now, so what it keeps for all lies in no unit's heap. */
-void loader_bind_allocators(const Object *object) {
-    if (!running.unit || !running.unit->memory.heap || !path_is_a_models(object->path)) return;
-    bind_allocators(object);
-    dl_iterate_phdr(bind_if_cpps, (void *)object);
+void loader_give_own_memory(const Object *object) {
+    const OwnMemory *own = running.unit ? &running.unit->memory : NULL;
+    if (!own || !own->stack_top || !path_is_a_models(object->path)) return;
+    if (wants_code_on_stack(object)) own_memory_allow_code_on_stack(own);
+    bind(object, own_reader_of_variables);
+    if (own->heap) bind(object, own_allocator), dl_iterate_phdr(bind_if_cpps, (void *)object);
 }
 
 /* Objects come in the order of their link maps. */
@@ -135,7 +146,7 @@ static int rebind_if_next(struct dl_phdr_info *info, size_t size, void *argument
     struct link_map **next = argument;
     if (info->dlpi_name != (*next)->l_name) return 0;
     Object object = object_of(info);
-    rebind(&object), loader_bind_allocators(&object);
+    rebind(&object), loader_give_own_memory(&object);
     return !(*next = (*next)->l_next);
 }
 

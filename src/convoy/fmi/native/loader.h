@@ -6,6 +6,6 @@
 
 void loader_prepare(void); /* the first load does it, unless it has been done */
 void *loader_load(const char *library); /* dlerror says why it failed */
-void loader_bind_allocators(const Object *); /* to own_memory.c's, if it is the library of a running unit that has a heap */
+void loader_give_own_memory(const Object *); /* if it is the library of a running unit that has any; see own_memory.c */
 
 #endif

@@ -14,6 +14,6 @@ PyObject *maths_features(PyObject *, PyObject *);
 PyObject *count_loads(PyObject *, PyObject *);
 PyObject *watch_addresses(PyObject *, PyObject *);
 PyObject *note_steps_from(PyObject *, PyObject *);
-PyObject *noted_addresses(PyObject *, PyObject *);
+PyObject *take_addresses(PyObject *, PyObject *);
 
 #endif

@@ -18,7 +18,7 @@
 #include "loop.h"
 #include "own_call.h"
 
-enum { LEAST_STACK_BYTES = 8 << 20, MOST_STACK_BYTES = 1 << 30, GUARD_BYTES = 1 << 20, SPARE_BYTES = 64 << 10 };
+enum { LEAST_STACK_BYTES = 8 << 20, MOST_STACK_BYTES = 1 << 30, SPARE_BYTES = 64 << 10 };
 enum { PLAIN_ALIGNMENT = 16, LINE_BYTES = 64 };
 
 static Heap *loops_heap;
@@ -48,21 +48,47 @@ bool own_memory_new(OwnMemory *own, int index_in_group, bool with_heap) {
     struct rlimit limit;
     if (OWN_CALL(SYS_prlimit64, 0, RLIMIT_STACK, NULL, &limit)) return false;
     size_t bytes = roundup(MIN(MAX(limit.rlim_cur, LEAST_STACK_BYTES), MOST_STACK_BYTES), SPARE_BYTES) + SPARE_BYTES;
-    char *guard = plot_map_stack(plot, GUARD_BYTES + bytes);
-    if (guard == MAP_FAILED) return false;
-    *own = (OwnMemory){NULL, guard + GUARD_BYTES + bytes - skipped_bytes, guard, bytes, plot};
-    if (OWN_CALL(SYS_mprotect, guard + GUARD_BYTES, bytes, PROT_READ | PROT_WRITE)) return false;
-    OWN_CALL(SYS_madvise, guard + GUARD_BYTES, bytes, MADV_NOHUGEPAGE);
+    size_t guard_bytes;
+    char *bottom = plot_map_stack(plot, bytes, &guard_bytes);
+    if (bottom == MAP_FAILED) return false;
+    *own = (OwnMemory){NULL, bottom + bytes - skipped_bytes, bottom, bytes, guard_bytes, .plot = plot};
+    if (OWN_CALL(SYS_mprotect, bottom, bytes, PROT_READ | PROT_WRITE)) return false;
+    OWN_CALL(SYS_madvise, bottom, bytes, MADV_NOHUGEPAGE);
     return !with_heap || (own->heap = heap_new(plot, skipped_bytes));
 }
 
 void own_memory_wipe_stack(const OwnMemory *own) {
-    if (own->stack_top) OWN_CALL(SYS_madvise, own->stack_mapping + GUARD_BYTES, own->stack_bytes, MADV_DONTNEED);
+    if (own->stack_top) OWN_CALL(SYS_madvise, own->stack_bottom, own->stack_bytes, MADV_DONTNEED);
+}
+
+/* Where this is forbidden, ld.so has refused the library already. */
+void own_memory_allow_code_on_stack(const OwnMemory *own) {
+    OWN_CALL(SYS_mprotect, own->stack_bottom, own->stack_bytes, PROT_READ | PROT_WRITE | PROT_EXEC);
 }
 
 void own_memory_free(OwnMemory *own) {
-    if (own->stack_top) munmap(own->stack_mapping, GUARD_BYTES + own->stack_bytes);
+    if (own->stack_top) plot_unmap(own->stack_bottom - own->guard_bytes, own->guard_bytes + own->stack_bytes);
     own->stack_top = NULL;
+}
+
+/* It lies in libc's heap, or the unit's blocks would have addresses that depend on its host. Like those, it outlasts its unit. */
+typedef struct Variable {
+    struct Variable *next;
+    char *value, name[];
+} Variable;
+
+/* Each unit gets its own copy of a value, as models cut that up in place. */
+char *own_getenv(const char *name) {
+    if (!running.unit) return getenv(name);
+    Variable **link = &running.unit->memory.variables;
+    while (*link && strcmp((*link)->name, name)) link = &(*link)->next;
+    if (*link) return (*link)->value;
+    const char *shared = getenv(name);
+    if (!shared) return NULL;
+    Variable *added = malloc(sizeof *added + strlen(name) + strlen(shared) + 2);
+    if (!added) abort();
+    added->next = NULL, added->value = stpcpy(added->name, name) + 1, *link = added;
+    return strcpy(added->value, shared);
 }
 
 static Heap *running_heap(void) { return running.unit ? running.unit->memory.heap : NULL; }

@@ -247,7 +247,7 @@ EXPORTED void __gmon_start__(void) {
         mark(&caller, &STARTED);
     }
     note_start_up(&caller);
-    libc_names_restore(&caller), loader_bind_allocators(&caller);
+    libc_names_restore(&caller), loader_give_own_memory(&caller);
 }
 
 /* dlsym calls a resolver with the loader's lock held, so no other thread is halfway through a dlopen. */

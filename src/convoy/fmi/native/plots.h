@@ -5,15 +5,22 @@
 #include <stddef.h>
 
 enum { SMALL_PAGE_BYTES = 4096, HUGE_PAGE_BYTES = 2 << 20, FIRST_SEGMENT_BYTES = 16 << 20 };
+#define LATER_SEGMENTS_BYTES (8UL << 30)
 enum { LOOPS_PLOT, FIRST_UNITS_PLOT }; /* the other units' follow, in their group's order */
 
 extern int copys_shift; /* outside a runner; see shift_addresses in module.c */
 
 void plots_begin(void); /* in a runner, once it has loaded its own libraries */
 
-/* Both give MAP_FAILED and set errno, as mmap does. */
-char *plot_map_stack(int plot, size_t bytes); /* with no rights yet */
-char *plot_map_segment(int plot, size_t earlier_bytes, size_t bytes); /* of a heap whose segments so far have `earlier_bytes` */
+char *plot_later_segments_top(int plot); /* NULL if there is no such plot */
+
+/* These give MAP_FAILED and set errno, as mmap does. `at` lies in a plot, or is NULL. */
+char *plot_map_stack(int plot, size_t bytes, size_t *guard_bytes); /* with no rights yet. So many more are mapped below it */
+char *plot_map_first_segment(int plot);
+char *plot_map(char *at, size_t bytes);
+char *plot_remap(char *start, size_t old_bytes, char *at, size_t bytes);
+
+void plot_unmap(char *start, size_t bytes);
 
 /* The first library that is loaded between these two lies in that plot. */
 void plot_admit_library(int plot);

@@ -19,6 +19,7 @@
 
 #include "../runner/clock.h"
 #include "scout.h"
+#include "segments.h"
 
 enum {
     MOST_MAPPINGS = 8192,
@@ -107,7 +108,7 @@ static bool note_mapping(Mapping m, void *unused) {
 
 /* The map may not change from here on, so malloc gets room now and is told to keep it. */
 static void steady_the_heap(void) {
-    heaps_keep_pages();
+    segments_keep_pages();
     mallopt(M_MMAP_THRESHOLD, 2 * SPARE_HEAP_BYTES);
     mallopt(M_TRIM_THRESHOLD, INT_MAX);
     void *volatile spare = malloc(SPARE_HEAP_BYTES);

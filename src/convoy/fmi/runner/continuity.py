@@ -24,7 +24,7 @@ _OF_THE_HOST = ("sysinfo", "sched_getaffinity", "getcpu", "prlimit64", "getdents
 _EVER_CHANGING = ("/proc/", "/sys/")
 # From this size, some kernels and file systems move a mapping to where a huge page would begin.
 ALIGNED_BYTES = (2 << 20) - mmap.PAGESIZE
-_MAP_FIXED = 0x10
+_MAP_FIXED, _MREMAP_FIXED = 0x10, 2
 _FIRST_LEAVES = 0, 1 << 30, 2 << 30  # of `cpuid`: basic, the hypervisor's and extended
 _MOST_LEAVES, _MOST_PARTS = 48, 6
 _MOST_FILES = 10_000
@@ -55,12 +55,13 @@ def _lying_alike(readings: Readings) -> int:
 def filter_for(readings: Readings) -> bytes:
     """Goes before the guard's filter, which gets each call that this one does not send to the guard."""
     alike = _lying_alike(readings)
+    moved = bpf.unless(bpf.has_bits(_LOW[3], _MREMAP_FIXED), bpf.from_size(2, ALIGNED_BYTES))
     return bpf.unless(
         bpf.IS_OURS,
         bpf.on(_OF_THE_HOST, _NOTIFY),
         bpf.on(["lseek"], bpf.when(bpf.at_least(_LOW[2], os.SEEK_DATA), _NOTIFY)),
         bpf.on(["mmap"], bpf.unless(bpf.has_bits(_LOW[3], alike), bpf.from_size(1, ALIGNED_BYTES))),
-        b"" if alike & mmap.MAP_ANONYMOUS else bpf.on(["mremap"], bpf.from_size(2, ALIGNED_BYTES)),
+        b"" if alike & mmap.MAP_ANONYMOUS else bpf.on(["mremap"], moved),
     )
 
 

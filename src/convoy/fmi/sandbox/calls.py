@@ -64,21 +64,17 @@ class Calls:
         self._absent = absent
         self._network, self._servers, self._own_addresses = network, servers, own_addresses
         self._paths = (*shared_paths, *_OF_THE_SYSTEM, NOWHERE)
-        self._judged_bytes = 0
+        self._meeting: str | None = None
         self._uses: dict[Use, int] = {}  # with the first step of each
         self._served: set[int | bytes] = set()  # as in `Use.place`
         _native.watch_addresses(is_probe)
 
     def excuse_so_far(self) -> None:
-        self._judged_bytes = len(_native.noted_addresses())
+        self._take_notes()
 
     def undeclared(self) -> tuple[int, str] | None:
         """The first step of those uses, and them in words, with the lines that would list them."""
-        notes = _native.noted_addresses()[self._judged_bytes :]
-        self._judged_bytes += len(notes)
-        for letter, family, address, step in _NOTE.iter_unpack(notes):
-            if (use := self._judge(letter, family, address)) and use.entry not in self._absent:
-                self._uses.setdefault(use, step)
+        self._judge_notes()
         if self._network:
             for use in _SERVING, _UNKNOWN, *filter(self._is_own, self._uses):
                 self._uses.pop(use, None)
@@ -92,21 +88,30 @@ class Calls:
 
     def meeting(self) -> str | None:
         """The first deed by which it could notice another instance."""
-        for note in _NOTE.iter_unpack(_native.noted_addresses()):
-            if note[0] == b"p":
-                return "a program that it starts lists the machine's processes"
-            if note[0] == b"l":
-                path = struct.pack("=H109s", *note[1:3]).rstrip(b"\0")
-                return f"it locks {quoted(os.fsdecode(path))}"
-        return None
+        self._judge_notes()
+        return self._meeting
+
+    def _take_notes(self) -> list[tuple[bytes, int, bytes, int]]:
+        """The new ones about sockets."""
+        notes = list(_NOTE.iter_unpack(_native.take_addresses()))
+        for letter, family, address, _ in notes:
+            if letter == b"p" and not self._meeting:
+                self._meeting = "a program that it starts lists the machine's processes"
+            if letter == b"l" and not self._meeting:
+                path = struct.pack("=H109s", family, address).rstrip(b"\0")
+                self._meeting = f"it locks {quoted(os.fsdecode(path))}"
+        return [each for each in notes if each[0] not in b"lp"]
+
+    def _judge_notes(self) -> None:
+        for letter, family, address, step in self._take_notes():
+            if (use := self._judge(letter, family, address)) and use.entry not in self._absent:
+                self._uses.setdefault(use, step)
 
     def _is_own(self, use: Use) -> bool:
         by_chance = isinstance(use.place, int) and use.place in _BY_CHANCE and 0 in self._served
         return by_chance or use.place in self._served
 
     def _judge(self, use: bytes, family: int, address: bytes) -> Use | None:
-        if use in b"lp":
-            return None
         if family == socket.AF_UNIX:
             return self._judge_file(use == b"s", address.rstrip(b"\0"))
         if family in (socket.AF_INET, socket.AF_INET6):
