@@ -9,7 +9,6 @@ runner is computed as an open one from step 0, as a host would do it. The second
 runner changes a model's rows. Without that, only a probe can.
 """
 
-import os
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -93,7 +92,7 @@ def preferring_runners(make_open: Make, open_builds: set[str], differing_builds:
         model = models[0]
         if _needs_runner(model, model.sha256 in differing_builds) and model.sha256 not in open_builds:
             try:
-                group = contained.ContainedGroup(spec, models, folder, os.dup(fd), care, index)
+                group = contained.ContainedGroup(spec, models, folder, fd, care, index)
                 return cast(Group, InRunner(group, model.sha256))
             except _UNFIT:
                 progress.leave_call(fd)

@@ -111,6 +111,7 @@ class _System:
         self.moment: Moment = "setup"
         self.exchange: list[Round] = []  # only if the plan is coupled
         self._pilots: list[Group] = []
+        self._progress_fds: list[int] = []  # a group writes to its own until it is closed
         self._plan = plan
         self._treatments = treatments
         self._wires: list[Wire] = []
@@ -156,10 +157,8 @@ class _System:
                 )
                 file = progress_folder and progress_folder / str(plan.units.index(unit.name))
                 fd = os.open(file, os.O_RDWR) if file and file.exists() else progress.create(file)
-                try:
-                    alone = make(spec, [models[unit.sha256]], folder, fd, care, index)
-                finally:
-                    os.close(fd)
+                self._progress_fds.append(fd)
+                alone = make(spec, [models[unit.sha256]], folder, fd, care, index)
                 own = slice(first * CELL_BYTES, len(wires) * CELL_BYTES)
                 at_once = any(wire.delay_steps == 0 for wire in wires[first:])
                 self.units.append(_Unit(alone, own, unit.name, at_once))
@@ -205,16 +204,15 @@ class _System:
         assert self._plan.coupled
         for at, group in enumerate(self._plan.groups[: self._plan.coupled.groups]):
             model, care = models[group.spec.units[0].sha256], self._treatments.care(self._plan, at)
-            fd = progress.create(None)
-            try:
-                self._pilots.append(cast(Group, make(group.spec, [model], folder, fd, care, 0)))
-            finally:
-                os.close(fd)
+            self._progress_fds.append(fd := progress.create(None))
+            self._pilots.append(cast(Group, make(group.spec, [model], folder, fd, care, 0)))
         return self._pilots
 
     def close(self) -> None:
         for group in (*(unit.group for unit in self.units), *self._pilots):
             group.close()
+        while self._progress_fds:
+            os.close(self._progress_fds.pop())
 
 
 def _loop(

@@ -28,7 +28,7 @@ class Progress(NamedTuple):
 
 
 def create(file: Path | None = None) -> int:
-    """A file descriptor to pass to a Group: of memory, or of a new file. The caller closes it."""
+    """A file descriptor to pass to a Group: of memory, or of a new file. Close it after the group."""
     fd = os.open(file, os.O_RDWR | os.O_CREAT | os.O_EXCL) if file else memory_file(b"convoy-progress")
     os.write(fd, _LAYOUT.pack(-1, 0, 0).ljust(_UNITS_CPU_AT + 8 * _TIMED_UNITS, b"\0"))
     return fd
