@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from support.fleets import convoy
-from support.supplier import free_ports
+from support.net import own_address, own_addresses
 from support.waiting import until
 
 from convoy.broker.cluster import config as broker_config
@@ -173,10 +173,10 @@ def test_systemd_accepts_the_units(tmp_path):
     assert len(units) == 7 and done.returncode == 0 and "convoy-" not in done.stderr, done.stderr
 
 
-def describe(tmp_path, ports, sites):
+def describe(tmp_path, addresses, sites):
     lines = [f'witness = "{tmp_path}/live/witness"', 'customers = ["korvath"]']
-    for name, port, site in zip("abcde", ports, sites, strict=False):
-        lines += [f"[brokers.{name}]", f'address = "127.0.0.1:{port}"', f'listen = "127.0.0.1:{port}"']
+    for name, address, site in zip("abcde", addresses, sites, strict=False):
+        lines += [f"[brokers.{name}]", f'address = "{address}"', f'listen = "{address}"']
         lines += [f'site = "{site}"'] * bool(site)
     return write(tmp_path, "\n".join(lines))
 
@@ -203,19 +203,19 @@ def answer_of_new_founders(tmp_path, customers):
 
 
 def test_founders_that_are_rebuilt_in_their_one_site_found_no_second_cluster(tmp_path):  # bug 760
-    describe(tmp_path, ports := free_ports(5), [""] * 3)
+    describe(tmp_path, addresses := own_addresses(5), [""] * 3)
     shutil.copytree(tmp_path / "out/customers", tmp_path / "unused")  # which has no receipt to show
     assert answer_of_new_founders(tmp_path, "out/customers") == "served"
-    assert not describe(tmp_path, ports, "xxxyz").may_found_again
+    assert not describe(tmp_path, addresses, "xxxyz").may_found_again
     assert answer_of_new_founders(tmp_path, "unused") == "halted"
     shutil.rmtree(tmp_path / "out/customers")
-    describe(tmp_path, ports, "xxxyz")
+    describe(tmp_path, addresses, "xxxyz")
     assert broker_config.load(tmp_path / "out/machines/a/a-1/broker.toml").has_run
 
 
 def test_a_deployment_that_gains_sites_before_its_first_start_serves(tmp_path):  # bug 2921
-    describe(tmp_path, ports := free_ports(5), [""] * 3)
-    deployment = describe(tmp_path, ports, "xxxyz")
+    describe(tmp_path, addresses := own_addresses(5), [""] * 3)
+    deployment = describe(tmp_path, addresses, "xxxyz")
     assert answer_of_new_founders(tmp_path, "out/customers") == "served"
     assert deployment.may_found_again
 
@@ -223,9 +223,9 @@ def test_a_deployment_that_gains_sites_before_its_first_start_serves(tmp_path): 
 def test_the_units_commands_run_a_scenario_from_copied_folders(tmp_path):
     scenarios, installed = write_example("exact", tmp_path / "example", steps=20), tmp_path / "installed"
     lines = [f'folder = "{installed}"', f'witness = "{tmp_path}/witness"', 'customers = ["korvath"]']
-    *ports, shared = (f"127.0.0.1:{port}" for port in free_ports(5))
-    for machine, addresses in {"a": ports[:1], "b": ports[1:2], "c": ports[2:]}.items():
-        lines += [f"[brokers.{machine}]", f"address = {addresses}", f"listen = {addresses}"]
+    *addresses, shared = own_addresses(5)
+    for machine, own in {"a": addresses[:1], "b": addresses[1:2], "c": addresses[2:]}.items():
+        lines += [f"[brokers.{machine}]", f"address = {own}", f"listen = {own}"]
     lines.append(f'shared_address = "{shared}"')
     for supplier in "eastwork", "westwork":
         lines += [
@@ -253,8 +253,8 @@ def test_the_units_commands_run_a_scenario_from_copied_folders(tmp_path):
 
 @pytest.mark.parametrize("is_rebuilt", [False, True])
 def test_a_deployed_host_inherits_its_vault_only_where_it_has_run_before(tmp_path, is_rebuilt):  # bug 2748
-    (port,), home = free_ports(1), tmp_path / "out/machines/m/s-m"
-    text = f'replicas = 1\n[brokers.a]\naddress = "127.0.0.1:{port}"\n[suppliers.s]\nmachines = ["m"]\n'
+    address, home = own_address(), tmp_path / "out/machines/m/s-m"
+    text = f'replicas = 1\n[brokers.a]\naddress = "{address}"\n[suppliers.s]\nmachines = ["m"]\n'
     text += f'models = "{tmp_path}/models"\nvault = "{tmp_path}/vault"\n'
     (tmp_path / "models").mkdir()
     write(tmp_path, text)
@@ -284,13 +284,13 @@ def test_founders_that_come_back_empty_catch_up_from_the_other_sites(tmp_path): 
         assert "have halted" not in done.stderr
         return done.stdout
 
-    describe(tmp_path, ports := free_ports(5), [""] * 3)
-    describe(tmp_path, ports, [""] * 5)
+    describe(tmp_path, addresses := own_addresses(5), [""] * 3)
+    describe(tmp_path, addresses, [""] * 5)
     homes = {name: tmp_path / f"out/machines/{name}/{name}-1" for name in "abcde"}
     try:
         start("abc")
-        for name, port in zip("de", ports[3:], strict=True):
-            until(partial(broker, "add", f"{name}-1", f"127.0.0.1:{port}", "--machine", name), 60)
+        for name, address in zip("de", addresses[3:], strict=True):
+            until(partial(broker, "add", f"{name}-1", address, "--machine", name), 60)
         start("de")
         until(partial(broker, "sites", "x=a,b,c", "y=d", "z=e"), 60)
         until(lambda: "any one site" in broker("list"), 60)
@@ -306,11 +306,11 @@ def test_founders_that_come_back_empty_catch_up_from_the_other_sites(tmp_path): 
 
 
 def test_the_timers_command_prunes_the_archive_that_an_operator_has_made(tmp_path):
-    (port,), installed, archive = free_ports(1), tmp_path / "installed", tmp_path / "mount/archive"
+    address, installed, archive = own_address(), tmp_path / "installed", tmp_path / "mount/archive"
     (tmp_path / "sites.toml").write_text(
         f'folder = "{installed}"\nwitness = "{tmp_path}/witness"\nreplicas = 1\narchive = "{archive}"\n'
         "archive_is_redundant = true\n"
-        f'[brokers.a]\naddress = "127.0.0.1:{port}"\nlisten = "127.0.0.1:{port}"\n'
+        f'[brokers.a]\naddress = "{address}"\nlisten = "{address}"\n'
     )
     convoy("deploy", "sites.toml", cwd=tmp_path)
     shutil.copytree(tmp_path / "deployment/machines/a", installed)

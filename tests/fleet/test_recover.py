@@ -17,7 +17,7 @@ from support.archives import archived
 from support.fleets import convoy
 from support.front import ring
 from support.lab import U, Y
-from support.supplier import free_ports
+from support.net import own_addresses
 from support.waiting import until
 
 from convoy.broker.recover import old_store
@@ -47,8 +47,8 @@ def contents(folder):
 def describe(path, more=""):
     """Every such deployment has the same names and the same folder for witnesses."""
     lines = [f'witness = "{path.parent}/witness"', more]
-    for name, port in zip("abc", free_ports(3), strict=True):
-        lines += [f"[brokers.{name}]", f'address = "127.0.0.1:{port}"', f'listen = "127.0.0.1:{port}"']
+    for name, address in zip("abc", own_addresses(3), strict=True):
+        lines += [f"[brokers.{name}]", f'address = "{address}"', f'listen = "{address}"']
     path.write_text("\n".join(lines))
     return path
 

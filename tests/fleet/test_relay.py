@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
-from support.net import ask_relay, free_port, relay
+from support.net import ask_relay, own_address, relay
 
 from convoy.errors import Refused
 from convoy.fleet import processes
@@ -59,7 +59,7 @@ def send_and_end(connection, data):
 def network(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_server(("127.0.0.1", 0)) as vault:
         lines = {"far": Line(60), "slow": Line(2, 40, address_of(vault)), "fast": Line(1, 2000)}
-        with relay(tmp_path, [address_of(listener), f"127.0.0.1:{free_port()}"], lines, hosts=2) as fleet:
+        with relay(tmp_path, [address_of(listener), own_address()], lines, hosts=2) as fleet:
             yield Network(fleet, listener, vault)
 
 
@@ -91,7 +91,7 @@ def test_each_way_takes_half_the_round_trip(network):
 
 def test_only_bytes_between_sites_are_delayed(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as here, socket.create_server(("127.0.0.1", 0)) as there:
-        addresses = [f"127.0.0.1:{free_port()}", address_of(here), address_of(there)]
+        addresses = [own_address(), address_of(here), address_of(there)]
         with relay(tmp_path, addresses, {}, sites="aab", round_trip_ms=1000) as fleet:
             local, remote = (Network(fleet, each, None).connect("broker-1") for each in (here, there))
             started_s = time.monotonic()

@@ -9,7 +9,6 @@ import tomllib
 import pytest
 import tomli_w
 from support.brokers import Cluster, until
-from support.supplier import free_ports
 
 from convoy.client.api import Client
 from convoy.errors import Unavailable
@@ -22,13 +21,19 @@ BROKERS = ["broker-1", "broker-2", "broker-3"]
 COPY = "so this may be a copy"
 
 
+def beside(address):
+    """Another port of a fleet's own address, below those that the fleet has."""
+    host, _, port = address.rpartition(":")
+    return f"{host}:{4_000 + int(port) % 1_000}"
+
+
 @contextlib.contextmanager
 def started_elsewhere(cluster, names, parts=("data", "credentials", "authority"), keeps_ports=False):
     """Starts copies of those parts of the brokers' folders. Gives their addresses."""
     lab, nodes = cluster.lab, cluster.lab.dir / "nodes"
     founders = tomllib.loads((nodes / "broker-1/broker.toml").read_text())["brokers"]
-    for name, port in () if keeps_ports else zip(names, free_ports(len(names)), strict=True):
-        founders[name]["address"] = f"{founders[name]['address'].rpartition(':')[0]}:{port}"
+    for name in () if keeps_ports else names:
+        founders[name]["address"] = beside(founders[name]["address"])
     cluster.fleet.kill(*names)
     with contextlib.ExitStack() as running:
         for name in names:
@@ -71,7 +76,7 @@ def test_a_broker_that_has_moved_joins_once_it_is_dialled_and_its_old_self_stays
     with started_elsewhere(cluster, ["broker-3"], keeps_ports=True):
         assert until(lambda: cluster.broker_states()["broker-3"] == "up", 60)
         old = tomllib.loads((file := lab.dir / "nodes/broker-3/broker.toml").read_text())
-        old["listen"] = f"{old['listen'].rpartition(':')[0]}:{free_ports(1)[0]}"
+        old["listen"] = beside(old["listen"])
         file.write_text(tomli_w.dumps(old))
         cluster.fleet.start("broker-3")
         assert until(lambda: "so the caller is a copy" in cluster.log("broker-3"), 60)

@@ -3,7 +3,6 @@
 import json
 import os
 import shutil
-import socket
 import subprocess
 import tomllib
 import urllib.request
@@ -11,6 +10,7 @@ from contextlib import suppress
 
 import pytest
 from support.lab import GAIN, U, Y
+from support.net import own_address
 from support.waiting import find, until
 
 from convoy.fleet.fleet import Fleet
@@ -40,8 +40,7 @@ def scraped(lab, addresses, ca_file, token):
         "static_configs": [{"targets": addresses}],
     }
     lab.write("prometheus.yml", json.dumps({"scrape_configs": [job]}))
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        own = f"127.0.0.1:{free.getsockname()[1]}"
+    own = own_address()
 
     def healths():
         with suppress(OSError), urllib.request.urlopen(f"http://{own}/api/v1/targets") as reply:

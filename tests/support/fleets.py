@@ -10,13 +10,13 @@ import json
 import os
 import subprocess
 import sys
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 from support.gate import Gate
+from support.waiting import until_status
 
 from convoy.client.api import Client, load_scenarios
 from convoy.client.results.selection import Selection
@@ -54,11 +54,7 @@ class Night:
 
     def until(self, target, condition, timeout_s=120):
         """The target's first run, once `condition` holds for its status."""
-        deadline_s = time.monotonic() + timeout_s
-        while not condition(run := self.client.status(target)[0]):
-            assert time.monotonic() < deadline_s, run
-            time.sleep(0.05)
-        return run
+        return until_status(lambda: self.client.status(target)[0], condition, timeout_s)
 
     def assert_matches_reference(self, runs, scenarios=None, **options):
         """The runs finished with the bits of `convoy reference` for the scenario files of the same names."""

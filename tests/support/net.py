@@ -3,14 +3,16 @@
 import asyncio
 import base64
 import functools
+import random
 import socket
-import time
 from contextlib import asynccontextmanager, contextmanager
 from itertools import zip_longest
 from pathlib import Path
 
 import uvloop
 from msgspec import Struct
+from support import waiting
+from support.limits import limit
 
 from convoy.fleet import processes
 from convoy.fleet.fleet import Fleet
@@ -52,8 +54,9 @@ class Recorder:
 
 
 async def until(condition, timeout_s=60):
-    async with asyncio.timeout(timeout_s):
+    with limit(timeout_s) as is_over:
         while not condition():
+            assert not is_over(), f"not within {timeout_s} s"
             await asyncio.sleep(0.005)
 
 
@@ -90,12 +93,12 @@ def relay(folder, broker_addresses, lines, hosts=1, sites=(), round_trip_ms=0):
     brokers = enumerate(zip_longest(broker_addresses, sites), 1)
     nodes = [Node(f"broker-{n}", "broker", "convoy", at, site) for n, (at, site) in brokers]
     nodes += [Node(f"{name}-{n + 1}", "host", name) for name in lines for n in range(hosts)]
-    port = free_port()
+    address = own_address()
     (folder / RELAY_FOLDER).mkdir(parents=True)
-    Layout(f"127.0.0.1:{port}", len(broker_addresses), nodes, lines, round_trip_ms).save(folder)
+    Layout(address, len(broker_addresses), nodes, lines, round_trip_ms).save(folder)
     processes.start(folder / RELAY_FOLDER, "convoy.fleet.relay", str(folder))
     with Fleet(folder) as fleet:
-        wait_for_port(port, lambda: processes.is_running(folder / RELAY_FOLDER))
+        wait_for_server(address, lambda: processes.is_running(folder / RELAY_FOLDER))
         yield fleet
 
 
@@ -109,15 +112,24 @@ def ask_relay(fleet, dialler, address):
     return connection
 
 
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
+def own_addresses(count):
+    """On one loopback address that is drawn for them, as a fleet's is, so that nobody else can take them.
+
+    Their ports lie below those that the kernel hands out, and those of fleets.
+    """
+    draws = random.SystemRandom()
+    host = ".".join(["127", *(str(draws.randint(2, 254)) for _ in range(3))])
+    return [f"{host}:{port}" for port in draws.sample(range(4_000, 10_000), count)]
 
 
-def wait_for_port(port, is_alive):
-    while True:
+def own_address():
+    return own_addresses(1)[0]
+
+
+def wait_for_server(address, is_alive):
+    def listens():
         assert is_alive(), "the server ended before it listened"
         with socket.socket() as probe:
-            if probe.connect_ex(("127.0.0.1", port)) == 0:
-                return
-        time.sleep(0.02)
+            return probe.connect_ex(split_address(address)) == 0
+
+    waiting.until(listens)

@@ -4,17 +4,18 @@ import asyncio
 import contextlib
 import json
 import os
-import random
 import selectors
 import shutil
-import socket
 import subprocess
 import time
 from pathlib import Path
 
+from support.net import own_addresses
+
 from convoy.host.owner.config import INHERITED_FILE, S3, HostConfig, Policy
 from convoy.host.snapshots.open_vault import open_store
 from convoy.objects.store import Entry
+from convoy.wire.link.route import split_address
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.identity import CERTIFICATE_FILE, Identity
 
@@ -46,33 +47,20 @@ def host_config(folder: Path, name="voltcell-1", **keys) -> HostConfig:
     return config
 
 
-def free_ports(count: int) -> list[int]:
-    """Below the ranges of fleets and outgoing connections, which could take a port before its server does.
-
-    For the same reason, each process of a test run has ports of its own.
-    """
-    ports, first = [], 4_000 + 200 * (int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:]) % 30)
-    for port in random.SystemRandom().sample(range(first, first + 200), 200):
-        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            ports.append(port)
-        if len(ports) == count:
-            break
-    return ports
-
-
 @contextlib.contextmanager
 def seaweedfs(folder: Path):
     """Runs an S3 server on loopback, with the bucket BUCKET, and gives the [s3] table that reaches it."""
     options = [
         f"-{part}.port{kind}" for part in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")
     ]
-    ports = dict(zip(options, free_ports(len(options)), strict=True))
-    s3 = S3(f"http://127.0.0.1:{ports['-s3.port']}", access_key_id="voltcell", secret_access_key="for-tests")
+    hosts, numbers = zip(*map(split_address, own_addresses(len(options))), strict=True)
+    host, ports = hosts[0], dict(zip(options, numbers, strict=True))
+    s3 = S3(f"http://{host}:{ports['-s3.port']}", access_key_id="voltcell", secret_access_key="for-tests")
     keys = [{"accessKey": s3.access_key_id, "secretKey": s3.secret_access_key}]
     identity = {"name": "voltcell", "credentials": keys, "actions": ["Admin", "Read", "Write", "List"]}
     (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
     command = [
-        *(WEED, "server", f"-dir={folder}", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false"),
+        *(WEED, "server", f"-dir={folder}", f"-ip={host}", f"-ip.bind={host}", "-master.telemetry=false"),
         *("-s3", f"-s3.config={folder / 's3.json'}", "-s3.port.iceberg=0", "-volume.minFreeSpace=0"),
         *("-master.volumeSizeLimitMB=1024", "-volume.max=32", "-master.peers=none"),
         *(f"{option}={port}" for option, port in ports.items()),

@@ -6,6 +6,7 @@ from functools import partial
 from pathlib import Path
 
 from msgspec import structs
+from support.limits import limit
 
 from convoy.client.api import Client
 from convoy.client.api.following import TIMEOUT_S
@@ -15,14 +16,35 @@ from convoy.host.owner import running_copies
 from convoy.vault.series import series_name
 from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS
 
+ENDED = ("finished", "failed", "cancelled")
 
-def until(condition, timeout_s=120, gap_s=0.05):
-    """The condition's first true value."""
-    deadline_s = time.monotonic() + timeout_s
-    while not (value := condition()):
-        assert time.monotonic() < deadline_s, f"not within {timeout_s} s"
-        time.sleep(gap_s)
+
+def until(condition, timeout_s=120, gap_s=0.05, seen=lambda: ""):
+    """The condition's first true value. If there is none in time, it raises an error with what was `seen`."""
+    with limit(timeout_s) as is_over:
+        while not (value := condition()):
+            assert not is_over(), f"not within {timeout_s} s: {seen()}"
+            time.sleep(gap_s)
     return value
+
+
+def until_status(look, holds, timeout_s=120, gap_s=0.05):
+    """The first status from `look` of which `holds` is true. Raises an error if the run ends without one."""
+    status = None
+
+    def is_due():
+        nonlocal status
+        is_held = holds(status := look())
+        assert is_held or not has_ended(status), f"the run ended first: {status}"
+        return is_held
+
+    until(is_due, timeout_s, gap_s, lambda: status)
+    return status
+
+
+def has_ended(status):
+    """It takes a status from the client, or from `--json`."""
+    return (status["state"] if isinstance(status, dict) else status.state) in ENDED
 
 
 def until_on_every_broker(profile, condition):

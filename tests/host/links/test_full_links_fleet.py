@@ -3,8 +3,8 @@
 import json
 
 import psutil
-from support.lab import ENDED, var
-from support.waiting import until
+from support.lab import var
+from support.waiting import ENDED, until
 
 from convoy.fleet.fleet import Fleet
 

@@ -10,7 +10,8 @@ from contextlib import nullcontext
 
 import pytest
 from msgspec.structs import replace
-from support.lab import ENDED, GAIN, U, Y, var
+from support.lab import GAIN, U, Y, var
+from support.waiting import ENDED
 
 from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet

@@ -10,7 +10,8 @@ import sys
 import pytest
 from support import windows
 from support.disks import small_disk
-from support.lab import ENDED, GAIN, Y
+from support.lab import GAIN, Y
+from support.waiting import ENDED
 
 TOP = """
 #include <fcntl.h>

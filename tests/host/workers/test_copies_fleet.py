@@ -1,7 +1,7 @@
 """On a real fleet, the copies that scouts and snapshots need change no real unit's inputs or rows."""
 
-from support.lab import ENDED, U, Y
-from support.waiting import find, until
+from support.lab import U, Y
+from support.waiting import ENDED, find, until
 
 from convoy.scenario.model.interface import SCOUT_DIFFERS
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from cryptography.hazmat.primitives.serialization import Encoding
 from support.fleets import convoy, running
-from support.net import Keys, broker, free_port, on_uvloop
+from support.net import Keys, broker, on_uvloop, own_address
 from support.waiting import until_on_every_broker
 
 from convoy.errors import Refused, Unavailable
@@ -62,7 +62,7 @@ def test_an_invitation_survives_mail_and_never_turns_into_another(keys):
 async def test_joining_passes_a_dead_broker_and_asks_again_with_the_same_key(keys, tmp_path):
     office = Office(failures=1)
     async with broker(keys, authority=keys.authority, redeem=office.redeem) as server:
-        brokers = {"broker-0": f"127.0.0.1:{free_port()}", "broker-1": server.address}
+        brokers = {"broker-0": own_address(), "broker-1": server.address}
         first = invitation(keys, brokers)
         with pytest.raises(Unavailable, match=r"(?s)broker-0.*refused.*broker-1.*no majority"):
             await join(first, "v1", tmp_path / "host", Route())

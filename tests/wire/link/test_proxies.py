@@ -8,18 +8,18 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from support.net import Keys, Note, Recorder, broker, free_port, on_uvloop, until, wait_for_port
+from support.net import Keys, Note, Recorder, broker, on_uvloop, own_address, until, wait_for_server
 
 from convoy.errors import Refused, Unavailable
 from convoy.wire.link.dialer import dial
-from convoy.wire.link.route import Route
+from convoy.wire.link.route import Route, split_address
 from convoy.wire.trust.identity import Denied
 
 TOOLS = Path(__file__).parents[3] / ".tools"
 USER = "ann:p%40ss%2Fword"  # p@ss/word
 
 SQUID = """
-http_port 127.0.0.1:{port}
+http_port {address}
 auth_param basic program {folder}/check
 acl known proxy_auth REQUIRED
 acl here dst 127.0.0.0/8
@@ -56,34 +56,35 @@ def program(name, how):
 
 
 @contextmanager
-def running(port, *command):
+def running(address, *command):
     with subprocess.Popen(command, stdin=subprocess.DEVNULL) as process:
         try:
-            wait_for_port(port, lambda: process.poll() is None)
-            yield f"127.0.0.1:{port}"
+            wait_for_server(address, lambda: process.poll() is None)
+            yield
         finally:
             process.terminate()
 
 
 @pytest.fixture
 def squid():
-    squid, port = program("squid", "apt-get install squid"), free_port()
+    squid, address = program("squid", "apt-get install squid"), own_address()
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        (folder / "squid.conf").write_text(SQUID.format(port=port, folder=folder))
+        (folder / "squid.conf").write_text(SQUID.format(address=address, folder=folder))
         (folder / "check").write_text(CHECK)
         for path in folder, *folder.iterdir():
             path.chmod(0o755)  # squid gives up root
-        with running(port, squid, "-N", "-n", f"convoy{port}", "-f", folder / "squid.conf") as address:
+        with running(address, squid, "-N", "-n", f"convoy{os.getpid()}", "-f", folder / "squid.conf"):
             yield address
 
 
 @pytest.fixture
 def mitmproxy(keys, tmp_path):
-    mitmdump, port = program("mitmdump", "pip install mitmproxy, in the venv .tools/mitmproxy"), free_port()
+    mitmdump = program("mitmdump", "pip install mitmproxy, in the venv .tools/mitmproxy")
+    host, port = split_address(address := own_address())
     options = [f"confdir={tmp_path}", f"ssl_verify_upstream_trusted_ca={keys.folder}/authority/ca.pem"]
-    options += ["listen_host=127.0.0.1", f"listen_port={port}", "proxyauth=ann:p@ss/word"]
-    with running(port, mitmdump, "-q", *(f"--set={option}" for option in options)) as address:
+    options += [f"listen_host={host}", f"listen_port={port}", "proxyauth=ann:p@ss/word"]
+    with running(address, mitmdump, "-q", *(f"--set={option}" for option in options)):
         yield f"http://{USER}@{address}", tmp_path / "mitmproxy-ca-cert.pem"
 
 

@@ -5,7 +5,7 @@ import ssl
 from contextlib import AsyncExitStack, asynccontextmanager
 
 import pytest
-from support.net import Keys, Note, Recorder, broker, free_port, on_uvloop, until
+from support.net import Keys, Note, Recorder, broker, on_uvloop, own_address, until
 
 from convoy.errors import Unavailable
 from convoy.wire.link.dialer import dial
@@ -16,7 +16,7 @@ NAMES = ["broker-1", "broker-2", "broker-3"]
 
 @asynccontextmanager
 async def machine(keys):
-    address, servers = f"127.0.0.1:{free_port()}", {}
+    address, servers = own_address(), {}
     async with AsyncExitStack() as stack:
         for name in NAMES:
             server = await stack.enter_async_context(broker(keys, handler := Recorder(), name))
