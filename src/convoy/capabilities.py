@@ -1,4 +1,4 @@
-"""What this release can do beyond the protocol of 0.7.0, which grows only by addition.
+"""What this release can do beyond the protocol of 0.8.0, which grows only by addition.
 
 Parties skip the fields and messages that they do not know. Where that would change a meaning, the addition
 needs a capability: list one here, and mark the field with `Annotated[..., needing(NAME)]`, or give the class
@@ -14,7 +14,7 @@ from msgspec import Meta, Struct, inspect, structs
 from convoy.errors import Refused
 from convoy.text import listed
 
-VERSION = "0.7.0"
+VERSION = "0.8.0"
 CAPABILITIES: frozenset[str] = frozenset()  # none may ever be taken out
 
 _Word = Annotated[str, Meta(pattern=r"\A[\w.+-]{0,32}\Z")]

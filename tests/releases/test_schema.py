@@ -13,7 +13,7 @@ from convoy.capabilities import needing, needs
 def test_nothing_that_was_released_has_changed():
     found = schema.breaches(set(schema.FILE.read_text().splitlines()), schema.current())
     assert not found, "\n".join(
-        [*found, "If 0.7.0 is not yet released, run: python tests/releases/schema.py"]
+        [*found, "If 0.8.0 is not yet released, run: python tests/releases/schema.py"]
     )
 
 
