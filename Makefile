@@ -4,15 +4,15 @@ BIN := $(VENV)/bin
 NATIVE := $(wildcard src/convoy/*/native/* src/convoy/fmi/runner/*.[ch] src/convoy/fmi/wine/*.[ch])
 PIP_INSTALL := pip install --quiet --disable-pip-version-check
 
-.PHONY: demo install test test-heavy test-all search lint client-wheel wheel-demo bench-smoke
+.PHONY: demo install test test-heavy test-all hunt search lint client-wheel wheel-demo bench-smoke
 
 demo: $(VENV)/.installed
 	$(BIN)/convoy demo
 
 install: $(VENV)/.installed
 
-# A test keeps about one core busy, and fleets need some slack.
-WORKERS ?= $$(( ($$(nproc) * 3 + 3) / 4 ))
+# A fleet needs about two cores.
+WORKERS ?= $$(( ($$(nproc) + 1) / 2 ))
 PYTEST := $(BIN)/pytest -q -ra -n $(WORKERS) --dist loadgroup --no-loadscope-reorder \
 	-p support.longest_first --durations=25
 
@@ -31,6 +31,14 @@ bench-smoke: $(VENV)/.developing
 TESTS ?= tests bench
 test-all: $(VENV)/.developing
 	$(PYTEST) $(TESTS)
+
+# A hunt for tests that fail only now and then: on crowded cores, with random stops and faster models.
+ROUNDS ?= 20
+hunt: WORKERS = $$(nproc)
+hunt: $(VENV)/.developing
+	status=0; for seed in $$(seq $(FIRST) $$(($(FIRST) + $(ROUNDS) - 1))); do \
+	    $(PYTEST) -p support.shake --shake $$seed $(TESTS) || status=1; \
+	done; exit $$status
 
 # A long search for bugs, with SEEDS stories of each simulator from the seed FIRST on.
 SEEDS ?= 2000

@@ -11,8 +11,8 @@ from unittest.mock import Mock
 import pyarrow
 import pytest
 from support import fleets
-from support.brokers import until
 from support.supplier import WEED
+from support.waiting import until
 
 from bench.__main__ import BENCHMARKS
 from bench.deployed import Pauses
@@ -57,6 +57,8 @@ MOMENTS = {  # the arguments, and something that the output must hold; the slowe
     "instances": ("--count 3", "3 instances on one port, forwarding"),
     "models": ("", "cells_finest"),
 }
+PINNING = "heir", "crowded", "sibling", "standstill"  # all choose the first cores for their hosts
+PINS_CORES = pytest.mark.xdist_group("pins-cores")
 
 
 def bench(*words, start=subprocess.check_output):
@@ -91,10 +93,10 @@ def test_meter_and_timetable_on_a_fleet(tmp_path):
         stack.callback(meter.kill)
         words = night.fleet.profile, night.folder, "--no-check", "--trace", trace, "--most-s", 240
         deployed = pool.submit(bench, "deployed", *words)
-        assert until(lambda: len(lines(trace)) > 1, 120)
+        until(lambda: len(lines(trace)) > 1, 120)
         night.until("last", night.gate.reached)
         held_at = time.time()
-        assert until(lambda: have_two_records_since(held_at), 120)
+        until(lambda: have_two_records_since(held_at), 120)
         night.gate.release()
         deployed.result()
     table = bench("timetable", trace, readings)
@@ -123,7 +125,9 @@ def test_a_cancelled_run_is_checked_however_little_it_saved(tmp_path, rows):
             check(right.set_column(1, right.field(1), wrong))
 
 
-@pytest.mark.parametrize("name", MOMENTS)
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=[PINS_CORES] * (name in PINNING)) for name in MOMENTS]
+)
 def test_a_moment(name):
     if name == "heir" and not WEED:
         pytest.skip("it needs seaweedfs")

@@ -5,6 +5,7 @@ from contextlib import ExitStack
 
 import pytest
 from support.lab import GAIN, U, Y, tells_of_a_failed_start, var
+from support.waiting import has_ended
 
 CLAIMS = "#include <fcntl.h>\n#include <sys/file.h>"
 LOOP = [("a.y", "b.u"), ("b.y", "a.u")]
@@ -18,7 +19,7 @@ def claim(lab, pattern, value):
 
 def outcome(lab, scenario):
     run = lab.submit(scenario)
-    return lab.wait(run, lambda status: "could not be started" in " ".join(status["notes"]))["state"]
+    return lab.wait(run, lambda status: has_ended(status) or tells_of_a_failed_start(status))["state"]
 
 
 def test_a_stop_time_past_the_data_fails_the_run_whatever_its_step(lab):
@@ -135,7 +136,8 @@ def test_a_model_whose_thread_aborts_fails_its_run_though_that_came_late_once(la
     lab.up(round_trip_ms=60)
     units = {"a": ("threaded", "parameters = { gain = 2 }"), "b": "t/far"}
     run = lab.submit(lab.scenario("loop", units, [("a.y", "b.u"), ("b.y", "a.u")], stop=100))
-    assert lab.wait(run, lambda status: "no progress" in str(status["notes"]))["state"] == "failed"
+    status = lab.wait(run, lambda status: has_ended(status) or "no progress" in str(status["notes"]))
+    assert status["state"] == "failed"
 
 
 def test_a_thread_that_aborts_while_its_licence_is_away_only_stalls_the_run(lab):

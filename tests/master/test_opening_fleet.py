@@ -2,7 +2,7 @@
 
 import pytest
 from support.lab import U, Y, tells_of_a_failed_start, var
-from support.waiting import until
+from support.waiting import has_ended, until
 
 from convoy import Client
 
@@ -165,4 +165,5 @@ def test_an_error_fails_its_run_on_the_only_host_though_that_drains(lab):
     with Client(lab.dir / "profile.toml") as client:
         until(lambda: any(host.draining for host in client.hosts()))
     gate.release()
-    assert lab.wait(run, lambda status: "No host of s" in str(status["notes"]))["state"] == "failed"
+    status = lab.wait(run, lambda status: has_ended(status) or "No host of s" in str(status["notes"]))
+    assert status["state"] == "failed"

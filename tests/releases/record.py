@@ -60,7 +60,7 @@ models = "models/birch"
 models_in_vault = false
 upload_share = 1
 recovery_target_s = 0.1
-policy.lag = { seats = 2, customers = ["korvath"] }
+policy.lag = { seats = 4, customers = ["korvath"] }
 """
 SCENARIO = """\
 step = 0.01
@@ -76,13 +76,14 @@ connections = [
     {{ from = "cycle.load", to = "third.u" }},
 ]
 """
+TAKES_ALL_SEATS = 'units.fourth.model = "birch/lag"\nunits.fifth.model = "birch/lag"\n'
 LASTING_CERTIFICATES = """\
 from convoy.wire.trust import authority
 build, lifetime_s = authority._builder, 30 * authority.LIFETIME_S
 authority._builder = lambda *given: build(*given[:3], (given[3][0], given[3][0] + lifetime_s), *given[4:])
 """
 OPEN = ("paused", "held", "unfinished", "queued")
-LEFT_OUT = ("*key.pem", "log.txt", "process.json", "ready", "*-shm", "prepared-*", "*.claim")
+LEFT_OUT = ("*key.pem", "log.txt", "process.json", "ready", "*-shm", "prepared-*", "*.claim", "archives.txt")
 FOLDERS_LEFT_OUT = "/unpacked-|/work/|/transit/|/broker-4/"
 
 
@@ -103,7 +104,8 @@ def write_inputs(folder: Path) -> None:
     for name in "finished", "deleted", "failed", "cancelled", "early", *OPEN:
         stop_s = {"cancelled": 10_000, "unfinished": 60, "paused": 30}.get(name, 2)
         model = "faulty" if name == "failed" else "lag"
-        (folder / f"{name}.toml").write_text(SCENARIO.format(stop_s=stop_s, model=model))
+        more = TAKES_ALL_SEATS * (name in ("held", "queued"))
+        (folder / f"{name}.toml").write_text(SCENARIO.format(stop_s=stop_s, model=model) + more)
 
 
 def invite(fleet: Fleet, operator: Client, company: str, name: str | None) -> str:

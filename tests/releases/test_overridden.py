@@ -54,6 +54,7 @@ def night(stored, facts):
                 assert until(
                     lambda node=node: "was removed from the cluster" in Path(node.log).read_text(), 60
                 )
+            until(lambda: all(get(fleet, name, "/health") == 200 for name in LEFT), 120)  # none is in doubt
             yield Night(stored, [], fleet, client)
 
 

@@ -11,7 +11,7 @@ from contextlib import nullcontext
 import pytest
 from msgspec.structs import replace
 from support.lab import GAIN, U, Y, var
-from support.waiting import ENDED
+from support.waiting import ENDED, until
 
 from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
@@ -40,16 +40,13 @@ def platforms(lab):
     return [each["platform"] for each in json.loads(lab.convoy("models", "--json").stdout)["models"]]
 
 
-def await_other_platform(lab, before, seconds=15):
-    deadline_s = time.monotonic() + seconds
-    while platforms(lab) == before and time.monotonic() < deadline_s:
-        time.sleep(0.2)
+def await_other_platform(lab, before):
+    until(lambda: platforms(lab) not in (before, []), gap_s=0.2)
 
 
 def rerun_is_refused_or_alike(lab, run, before):
     """Once the host offers its new platform. An earlier rerun waits minutes for the old one (bug 279)."""
-    await_other_platform(lab, before, seconds=90)
-    assert platforms(lab) != before
+    await_other_platform(lab, before)
     done = lab.convoy("rerun", run, "--json")
     if done.returncode:
         assert "platform" in done.stderr
@@ -80,7 +77,7 @@ def test_a_run_that_is_submitted_while_the_last_old_host_drains_goes_to_an_updat
     done = lab.convoy("host", "drain", "--config", last)
     assert not done.returncode, done.stderr
     if awaits_probe:
-        await_other_platform(lab, before, seconds=60)
+        await_other_platform(lab, before)
     run = lab.submit("run.toml")
     update("s-2")
     assert lab.wait(run, seconds=30)["state"] == "finished"
@@ -195,8 +192,7 @@ def test_a_changed_output_makes_a_new_platform_once_it_is_published(lab, monkeyp
         assert platforms(lab) == before
     config = lab.dir / "nodes/s-1/host.toml"
     config.write_text(config.read_text().replace('"y"', '"y", "days"'))
-    await_other_platform(lab, before, seconds=60)
-    assert platforms(lab) != before
+    await_other_platform(lab, before)
 
 
 def test_a_change_of_the_published_outputs_strands_no_run(lab):
@@ -229,8 +225,7 @@ def test_a_library_that_comes_to_a_folder_of_the_models_rpath_makes_a_new_platfo
     assert lab.run({"a": "m"})["a.y"][-1] == 1
     before = platforms(lab)
     lab.write("new", new).replace(lab.write(f"{folder}/other", "").with_name("libprops.so"))
-    await_other_platform(lab, before, seconds=60)
-    assert platforms(lab) != before
+    await_other_platform(lab, before)
     assert lab.run({"a": "m"})["a.y"][-1] == 2
 
 

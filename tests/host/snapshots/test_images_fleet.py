@@ -6,19 +6,19 @@ import psutil
 import pytest
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from support.lab import GAIN, U, Y, var
-from support.waiting import audit_entries, find, restored_steps, snapshots, until
+from support.waiting import audit_entries, find, restored_steps, until
 
 from convoy.fleet.fleet import Fleet
 from convoy.fmi.runner import continuity
 
 SETTINGS = "scouts = true\nrecovery_target_s = 1\ndefaults.seats = 4"
-LOGS = """
+# Divisions that wait for each other cost about the same on any CPU. An empty loop varies sixfold.
+WORK = "volatile double work = 1; for (int i = 0; i < 30000; i++) work = 1 + 1 / work;"
+LOGS = f"""
     FILE *log = fopen("log", "a"); fprintf(log, "%g,", R[2]); R[2] += 1e-9 * ftell(log) + h * (1 - R[1]);
-    fclose(log); for (volatile int i = 0; i < 60000; i++) {}
+    fclose(log); {WORK}
 """
-
-
-PURE = "R[2] += h * (1 - R[1]); for (volatile int i = 0; i < 200000; i++) {}"
+PURE = f"R[2] += h * (1 - R[1]); {WORK}"
 PACE = var("pace", 4, "input", 0)
 WATCHED = pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU cannot trap cpuid")
 
@@ -26,14 +26,11 @@ WATCHED = pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU c
 @pytest.mark.parametrize("step", [pytest.param(PURE, marks=WATCHED), LOGS], ids=["pure", "contained"])
 def test_only_a_pure_image_gives_new_rows_once_both_copies_are_lost(lab, step):  # bug 884
     lab.fmu("logger", [U, Y, PACE], xml={"saves": False}, step=step)
-    gate = lab.gate(4000)
+    gate = lab.gate(2000)
     lab.up(more=f"{SETTINGS}\npolicy.logger.seats = 16")
     units, wires = {"a": "logger", "b": "logger"}, [("a.y", "b.u"), ("b.y", "a.u")]
     run = lab.submit(lab.scenario("run", units, wires, 0.001, 6, more=gate.unit("a.pace")))
-    lab.wait(run, gate.reached)
-    until(lambda: any("vaults/s/" in str(path) for path in snapshots(lab)))
-    gate.hold_at(5000)
-    lab.wait(run, gate.reached)
+    lab.hold_past_a_snapshot(run)
     lab.fleet("kill", "s-1")
     lab.fleet("start", "s-1")
     gate.release()
@@ -69,19 +66,16 @@ def test_a_model_that_reaches_outside_in_a_late_step_starts_again_confined(lab):
 def test_a_model_that_reaches_outside_after_a_restore_has_no_snapshot_blamed(lab):  # bug 2820
     opens = 'if (m->s.k == 7000) fclose(fopen("/tmp/convoy-test-state", "w"));'
     lab.fmu("m", [U, Y, PACE], step=PURE + opens)
-    gate = lab.gate(4000)
+    gate = lab.gate(2000)
     lab.up(more="exact_state = true\nrecovery_target_s = 1")
     run = lab.submit(lab.scenario("run", {"a": "m"}, [], 0.001, 7.1, more=gate.unit("a.pace")))
-    lab.wait(run, gate.reached)
-    until(lambda: any("vaults/s/" in str(path) for path in snapshots(lab)))
-    gate.hold_at(5000)
-    lab.wait(run, gate.reached)
+    lab.hold_past_a_snapshot(run)
     lab.fleet("kill", "s-1")
     lab.fleet("start", "s-1")
     gate.release()
     status = lab.wait(run)
     assert status["state"] == "finished" and "unfaithful" not in str(status["notes"])
-    assert restored_steps(lab.dir, run, "a")
+    assert max(restored_steps(lab.dir, run, "a")) < 7000
 
 
 def test_a_report_that_is_written_at_the_end_reaches_its_shared_path(lab):  # bug 1262

@@ -221,15 +221,15 @@ async def test_a_dialer_drops_a_silent_link_and_comes_back_after_the_heal(keys, 
 
 
 @on_uvloop
-async def test_a_frame_that_takes_longer_than_the_silence_limit_keeps_its_link(keys, tmp_path, monkeypatch):
-    monkeypatch.setattr(dialer, "SILENCE_LIMIT_S", 1.0)
+async def test_a_frame_that_takes_longer_than_the_silence_limit_keeps_its_link(keys, tmp_path):
     near, far, note = Recorder(), Recorder(), Note(1, bytes(parcels.PIECE_BYTES - 100))
     async with broker(keys, far) as server:
-        with relay(tmp_path / "fleet", [server.address], {"voltcell": Line(10, 0.08)}) as fleet:
+        with relay(tmp_path / "fleet", [server.address], {"voltcell": Line(10, 0.03)}) as fleet:
             link = await connect(keys, server, near, route=Route(fleet.layout.proxy_for("voltcell-1")))
             far.links[0].send(note)
+            sent_s = time.monotonic()
             await until(lambda: near.messages or link.closed)
-            assert near.messages == [note]
+            assert near.messages == [note] and time.monotonic() - sent_s > dialer.SILENCE_LIMIT_S + 1
             link.close()
 
 
