@@ -43,23 +43,34 @@ RESTLESS = {
 }
 
 
-def build(fmu: Path, fmi=2, states=0, indicators=0, for_windows=False, **snippets) -> Path:
-    values = {"y": "x[0]", "y2": "m.calls", "fmi": fmi, "states": states, "indicators": indicators} | snippets
+def build(
+    fmu: Path, fmi=2, states=0, indicators=0, for_windows=False, declared="", more=(), **snippets
+) -> Path:
+    """`declared` has XML attributes for each state, and `more` further variables."""
+    values = {
+        "y": "x[0]",
+        "y2": "m.calls",
+        "nominal": 1,
+        "rescales": 0,
+        "fmi": fmi,
+        "states": states,
+        "indicators": indicators,
+    } | snippets
     code = "".join(str(values.get(part, "")) if i % 2 else part for i, part in enumerate(_SOURCE.split("@")))
     compiler, path = (windows.COMPILER, "win64/m.dll") if for_windows else ("cc", "linux64/m.so")
     with tempfile.TemporaryDirectory() as folder:
         flags = ["-O1", "-w", "-ffp-contract=off", "-shared", "-fPIC", "-o", Path(path).name]
         subprocess.run([compiler, *flags, "-xc", "-", "-lm"], input=code, text=True, cwd=folder, check=True)
         library = Path(folder, Path(path).name).read_bytes()
-    text = _description(fmi, states, indicators, "direction" in snippets)
+    text = _description(fmi, states, indicators, "direction" in snippets, declared, more)
     fmu.parent.mkdir(parents=True, exist_ok=True)
     return fmus.pack(fmu, {"modelDescription.xml": text, f"binaries/{path}": library})
 
 
-def _description(fmi: int, states: int, indicators: int, has_directions: bool) -> str:
+def _description(fmi: int, states: int, indicators: int, has_directions: bool, declared: str, more) -> str:
     first = len(_VARIABLES) + 1
     if fmi == 2:
-        inner = [var(f"x{i}", 10 + i, "local") for i in range(states)]
+        inner = [var(f"x{i}", 10 + i, "local", attrs=declared) for i in range(states)]
         inner += [
             var(f"dx{i}", 10 + states + i, "local", attrs=f'derivative="{first + i}"') for i in range(states)
         ]
@@ -68,11 +79,11 @@ def _description(fmi: int, states: int, indicators: int, has_directions: bool) -
     else:
         size = f'<Dimension start="{states}"/>'
         inner = [
-            var("x", 10, "local", inner=size),
+            var("x", 10, "local", attrs=declared, inner=size),
             var("dx", 11, "local", attrs='derivative="10"', inner=size),
         ]
         listed = '<ContinuousStateDerivative valueReference="11"/>'
     flags = f'providesDirectionalDerivative{"s" * (fmi == 3)}="{str(has_directions).lower()}"'
-    text = description([*_VARIABLES, *inner], fmi, flags).replace("CoSimulation", "ModelExchange")
+    text = description([*_VARIABLES, *inner, *more], fmi, flags).replace("CoSimulation", "ModelExchange")
     counted = f'numberOfEventIndicators="{indicators}" ' * (fmi == 2)
     return text.replace("modelName", f"{counted}modelName").replace("</ModelS", f"{listed}</ModelS")

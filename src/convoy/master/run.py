@@ -37,7 +37,7 @@ from convoy.master.scouts.scouting import Scouting
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
 from convoy.master.within.rounds import Rounds
-from convoy.scenario.model import own_models
+from convoy.scenario.model import own_models, solvers
 from convoy.wire.formats.records import Kind
 from convoy.wire.formats.trails import went_on
 from convoy.wire.messages import seat_times
@@ -120,6 +120,7 @@ class Run:
             around.clock.now_s
         )  # when it last was not stalled on seats that others wait for
         self.speaker: str | None = None  # the host whose earlier message it is taking just now
+        self._retired = solvers.why_retired(u.solver for group in job.plan.groups for u in group.spec.units)
         self.has_begun = False  # its row 0 is settled
         self.opening: Opening | None = Opening(job, self.exact, self.roster, around, under_way=False)
         if exchange:
@@ -248,6 +249,8 @@ class Run:
         return f"not switched on by {', '.join(unwilling)}" if unwilling else None
 
     def tick(self) -> None:
+        if self._retired:
+            self.end("failed", self._retired)
         if self._end_index is not None:
             return
         if self.opening:

@@ -5,41 +5,11 @@ import math
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
-from support import exchange
 from support.exchange import BALL, LAG, RESTLESS
-from support.fmi import pack, started, take, unit
+from support.fmi import pack, take
+from support.integrated import both_versions, run, start_fixture, times  # noqa: F401
 
-from convoy.fmi.probe.describe import unpack
-from convoy.fmi.run.group import Group
 from convoy.scenario.model import solvers
-from convoy.scenario.model.plan import Feed, GroupSpec
-
-both_versions = pytest.mark.parametrize("fmi", [2, 3])
-
-
-@pytest.fixture
-def start(tmp_path_factory):
-    def start(step_s=0.1, p=1.0, feed="u", settings=None, **snippets):
-        folder = tmp_path_factory.mktemp("solver")
-        model = unpack(exchange.build(folder / "m.fmu", **snippets), folder / "m")
-        _, spec = unit(model, feeds=[Feed(feed, 0)], outputs=("y", "y2"), p=p)
-        spec = replace(spec, solver=solvers.VERSION, **settings or {})
-        cells = len(spec.outputs)
-        return started(Group(GroupSpec(step_s, (spec,), 1, cells), [model], folder))
-
-    return start
-
-
-def run(group, inputs):
-    """The columns `y` and `y2`, from row 1."""
-    values = take(group, list(inputs))
-    assert not group.failure
-    return np.array(values[::2]), np.array(values[1::2])
-
-
-def times(count, step_s=0.1):
-    return step_s * np.arange(1, count + 1)
 
 
 @both_versions
@@ -262,4 +232,4 @@ def test_the_bits_are_those_of_the_solvers_version(start):
     """On every machine. If they change, plans must be told: raise VERSION, and add its digest."""
     group = start(0.01, **RESTLESS | {"y2": "fmod(x[2] * 0x1p52, 0x1p40)"})  # past the rounding
     rows = pack(take(group, [k % 7 for k in range(500)]))
-    assert hashlib.sha256(rows).hexdigest()[:16] == {1: "9714a62ec616d63b"}[solvers.VERSION]
+    assert hashlib.sha256(rows).hexdigest()[:16] == {2: "6590ca9edac3dec1"}[solvers.VERSION]

@@ -5,7 +5,7 @@
 #include <string.h>
 
 enum { N = @states@, Z = @indicators@, INSTANTIATED = 1, INITIALISING = 2, EVENT = 4, CONTINUOUS = 8, ERROR = 3 };
-static struct { double t, floor_t, u, p, mode, next, calls, directions, held[4], x[N + 1]; int gear, phase; } m = {.p = 1};
+static struct { double t, floor_t, u, p, mode, next, calls, directions, held[8], x[N + 1]; int gear, phase; } m = {.p = 1};
 #define IN(phases) if (!(m.phase & (phases))) return ERROR
 #define EACH for (int i = 0; i < N; i++)
 #define LOCALS double t = m.t, u = m.u, p = m.p, *x = m.x
@@ -18,7 +18,7 @@ static double other(void) { LOCALS; return @y2@; }
 static int update(bool *ends) { LOCALS; IN(EVENT); @event@ return 0; }
 static int complete(bool *wants) { LOCALS; IN(CONTINUOUS); @completed@ return 0; }
 static int direction(const double *v, double *dx) { LOCALS; m.directions++; @direction@ return 0; }
-static int get(const unsigned *at, size_t n, double *to) { while (n--) to[n] = at[n] == 2 ? output() : other(); return 0; }
+static int get(const unsigned *at, size_t n, double *to) { LOCALS; @asked@ while (n--) to[n] = at[n] == 2 ? output() : other(); return 0; }
 static int set(const unsigned *at, size_t n, const double *from) { while (n--) *(at[n] == 1 ? &m.u : &m.p) = from[n]; return 0; }
 
 #if @fmi@ == 2
@@ -31,7 +31,7 @@ F(EnterInitializationMode)(void) { m.phase = INITIALISING; return 0; }
 F(NewDiscreteStates)(void *c, struct { int flags[5]; double next; } *e) {
     bool ends = false;
     int status = update(&ends);
-    e->flags[1] = ends, e->flags[4] = m.next > 0, e->next = m.next;
+    e->flags[1] = ends, e->flags[2] = @rescales@, e->flags[4] = m.next > 0, e->next = m.next;
     return status;
 }
 F(GetDirectionalDerivative)(void *c, unsigned *of, size_t n, unsigned *by, size_t k, double *v, double *dx) {
@@ -50,7 +50,7 @@ F(GetNumberOfContinuousStates)(void *c, size_t *n) { IN(INSTANTIATED); *n = N; r
 F(GetNumberOfEventIndicators)(void *c, size_t *n) { IN(INSTANTIATED); *n = Z; return 0; }
 F(UpdateDiscreteStates)(void *c, bool *again, bool *ends, bool *nominals, bool *states, bool *has_next, double *next) {
     int status = update(ends);
-    *has_next = m.next > 0, *next = m.next;
+    *nominals = @rescales@, *has_next = m.next > 0, *next = m.next;
     return status;
 }
 F(GetDirectionalDerivative)(void *c, unsigned *of, size_t n, unsigned *by, size_t k, double *v, size_t nv, double *dx, size_t nd) {
@@ -64,7 +64,7 @@ F(EnterContinuousTimeMode)(void) { IN(EVENT); m.phase = CONTINUOUS; return 0; }
 F(SetTime)(void *c, double t) { IN(CONTINUOUS); m.t = t; return t < m.floor_t ? ERROR : 0; }
 F(SetContinuousStates)(void *c, double *x, size_t n) { IN(CONTINUOUS); memcpy(m.x, x, n * 8); return n == N ? 0 : ERROR; }
 F(GetContinuousStates)(void *c, double *x, size_t n) { memcpy(x, m.x, n * 8); return 0; }
-F(GetNominalsOfContinuousStates)(void *c, double *x) { EACH x[i] = 1; return 0; }
+F(GetNominalsOfContinuousStates)(void *c, double *x) { EACH x[i] = @nominal@; return 0; }
 EITHER(GetDerivatives, GetContinuousStateDerivatives)(void *c, double *dx) { return slopes(dx); }
 F(GetEventIndicators)(void *c, double *z) { return indicators(z); }
 F(CompletedIntegratorStep)(void *c, Flag unused, Flag *event, Flag *ends) {

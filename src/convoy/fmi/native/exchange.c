@@ -65,13 +65,18 @@ bool model_slopes(Solver *s, double *slopes) {
     return may(s, with_vector(s, s->get_slopes, slopes, s->state_count), "GetDerivatives") && are_finite(s, slopes);
 }
 
+/* One that is NaN could hide a crossing, unless it was so already. */
 bool model_indicators(Solver *s, double *indicators) {
-    /* OpenModelica's indicators see old algebraic variables, unless a variable has been asked for. Asking for none will do. */
+    if (!may(s, with_vector(s, s->get_indicators, indicators, s->indicator_count), "GetEventIndicators")) return false;
+    for (int i = 0; i < s->indicator_count; i++)
+        if (isnan(indicators[i]) && !isnan(s->indicators[i])) return false;
+    return true;
+}
+
+/* Asking for no variable will do. */
+bool model_catch_up(Solver *s) {
     typedef FMI Status GetReal(void *, const uint32_t *, size_t, double *);
-    if (s->indicator_count && s->unit->version == 2 &&
-        !may(s, ((GetReal *)s->get_reals)(s->unit->instance, &(uint32_t){0}, 0, &(double){0}), "GetReal"))
-        return false;
-    return may(s, with_vector(s, s->get_indicators, indicators, s->indicator_count), "GetEventIndicators");
+    return may(s, ((GetReal *)s->get_reals)(s->unit->instance, &(uint32_t){0}, 0, &(double){0}), "GetReal");
 }
 
 bool model_direction(Solver *s, const double *seed, double *change) {
@@ -93,9 +98,10 @@ bool model_complete(Solver *s, bool step_is_done, bool *wants_event) {
     return must(s, status, "CompletedIntegratorStep") && (!ends || unit_asked_to_end(s->loop, s->unit, step_is_done));
 }
 
+bool solver_enter_event(Solver *s) { return must(s, ((Plain *)s->enter_event)(s->unit->instance), "EnterEventMode"); }
+
 bool model_event(Solver *s, bool step_is_done) {
-    return must(s, ((Plain *)s->enter_event)(s->unit->instance), "EnterEventMode") &&
-           unit_settle_events(s->loop, s->unit, s->at.time, step_is_done);
+    return solver_enter_event(s) && unit_settle_events(s->loop, s->unit, s->at.time, step_is_done);
 }
 
 static bool update(Solver *s, EventInfo *e) {
@@ -107,16 +113,29 @@ static bool update(Solver *s, EventInfo *e) {
     return must(s, status, "UpdateDiscreteStates");
 }
 
+/* Some libraries answer 1 for each, whatever their description declares. */
 static bool read_nominals(Solver *s) {
     if (!must(s, with_vector(s, s->get_nominals, s->nominals, s->state_count), "GetNominalsOfContinuousStates")) return false;
     EACH_STATE(i) {
-        s->nominals[i] = isnormal(s->nominals[i]) ? fabs(s->nominals[i]) : 1;
+        s->nominals[i] = isnormal(s->nominals[i]) && s->nominals[i] != 1 ? fabs(s->nominals[i]) : s->declared_nominals[i];
         s->peaks[i] = 0;
     }
     return true;
 }
 
 /* The states are read whether or not the model says that they have changed, as not every exporter does. */
+static bool read_after_event(Solver *s) {
+    if (!must(s, with_vector(s, s->get_states, s->next_states, s->state_count), "GetContinuousStates") ||
+        !must(s, with_vector(s, s->get_indicators, s->next_indicators, s->indicator_count), "GetEventIndicators"))
+        return false;
+    bool is_abrupt = crossings_show(s) || s->at.upset == ABRUPT_EVENT;
+    EACH_STATE(i) is_abrupt |= s->states[i] != s->next_states[i], s->states[i] = s->next_states[i];
+    memcpy(s->indicators, s->next_indicators, s->indicator_count * sizeof(double));
+    if (s->loop->phase == STEPPING) s->at.upset = is_abrupt ? ABRUPT_EVENT : QUIET_EVENT; /* the first substep is short anyway */
+    s->at.behind_since = s->unit->events.next_time <= s->at.time ? smaller(s->at.behind_since, s->at.time) : INFINITY;
+    return true;
+}
+
 bool solver_settle(Solver *s, bool step_is_done) {
     bool has_new_nominals = s->loop->phase != STEPPING;
     for (int round = 0; round < MOST_ROUNDS; round++) {
@@ -126,10 +145,8 @@ bool solver_settle(Solver *s, bool step_is_done) {
         has_new_nominals |= event.has_new_nominals != 0;
         if (event.ends) return unit_asked_to_end(s->loop, s->unit, step_is_done);
         if (event.again) continue;
-        return must(s, ((Plain *)s->leave_event)(s->unit->instance), "EnterContinuousTimeMode") &&
-               must(s, with_vector(s, s->get_states, s->states, s->state_count), "GetContinuousStates") &&
-               (!has_new_nominals || read_nominals(s)) &&
-               must(s, with_vector(s, s->get_indicators, s->indicators, s->indicator_count), "GetEventIndicators");
+        return must(s, ((Plain *)s->leave_event)(s->unit->instance), "EnterContinuousTimeMode") && read_after_event(s) &&
+               (!has_new_nominals || read_nominals(s));
     }
     return unit_fail(s->loop, s->unit, "chatter", "at the time %.15g, an event did not settle in %d rounds", s->at.time, MOST_ROUNDS);
 }

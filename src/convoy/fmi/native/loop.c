@@ -62,18 +62,28 @@ static bool set_inputs_in_event(Loop *loop, Unit *unit, double time) {
     return unit_settle_events(loop, unit, time, false);
 }
 
-/* A discrete input is set only when it changes or a clock ticks, and then in event mode if the unit uses that. */
+static bool set_continuous_inputs(Loop *loop, Unit *unit) {
+    for (Batch *batch = unit->inputs; batch; batch = batch->next)
+        if (!batch->discrete && !batch_set(loop, unit, batch, loop->staged)) return false;
+    return true;
+}
+
+static bool has_changed(const Loop *loop, const Unit *unit, bool discrete) {
+    for (Batch *batch = unit->inputs; batch; batch = batch->next)
+        if (batch->discrete == discrete && (!unit->events.has_inputs || batch_differs(batch, loop->staged, loop->applied))) return true;
+    return false;
+}
+
+/* A discrete input is set only when it changes or a clock ticks, and then in event mode if the unit uses that.
+ * Inputs are constant within a step, so in model exchange any change of a continuous one is a jump, and an event too. */
 static bool set_inputs_for_step(Loop *loop, Unit *unit, double time) {
     if (!loop->applied) return set_inputs(loop, unit);
     for (size_t i = 0; i < unit->clock_count; i++)
         if (ticks(loop, unit, unit->clocks + i)) return set_inputs_in_event(loop, unit, time);
-    for (Batch *batch = unit->inputs; batch; batch = batch->next) {
-        if (!batch->discrete || (unit->events.has_inputs && !batch_differs(batch, loop->staged, loop->applied))) continue;
-        return unit->uses_events ? set_inputs_in_event(loop, unit, time) : set_inputs(loop, unit);
-    }
-    for (Batch *batch = unit->inputs; batch; batch = batch->next)
-        if (!batch->discrete && !batch_set(loop, unit, batch, loop->staged)) return false;
-    return true;
+    if (has_changed(loop, unit, true)) return unit->uses_events ? set_inputs_in_event(loop, unit, time) : set_inputs(loop, unit);
+    if (!unit->solver || !has_changed(loop, unit, false)) return set_continuous_inputs(loop, unit);
+    unit->events.has_inputs = true;
+    return solver_enter_event(unit->solver) && set_continuous_inputs(loop, unit) && unit_settle_events(loop, unit, time, false);
 }
 
 static bool get_outputs(Loop *loop, Unit *unit) {

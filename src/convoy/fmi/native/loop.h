@@ -73,6 +73,7 @@ typedef struct {
 /* A periodic input clock, in its unit's own steps. */
 typedef struct {
     int64_t reference, interval, shift;
+    double told_interval; /* in its model's time, or 0 if the model may not be told one */
 } Clock;
 
 enum { MOST_WARNED_STEPS = 4096, MOST_WARNING_TEXTS = 8 }; /* a block ends so many steps after its first warning */
@@ -224,6 +225,7 @@ void unit_close(Loop *, Unit *);
 /* Convoy's solver: see solver.h. */
 struct Solver *solver_new(Loop *, Unit *, const char *description, size_t size); /* NULL if that is malformed */
 bool solver_prepare(struct Solver *); /* once its unit has its parameters */
+bool solver_enter_event(struct Solver *);
 bool solver_settle(struct Solver *, bool step_is_done); /* from event mode to continuous-time mode */
 bool solver_step(struct Solver *, double time);
 void solver_round(const struct Solver *, const Batch *outputs); /* in the reading */

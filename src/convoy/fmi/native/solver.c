@@ -5,32 +5,52 @@
  */
 #include "solver.h"
 
+#include <float.h>
+
 #include "../../wire/native/decimals.h"
 
 enum { DEEPEST_LEVEL = 50, MOST_SUBSTEPS = 1000000, MOST_STATE_EVENTS = 10000 };
 
-/* After a state event, substeps start this many levels shorter, or a brief bounce could lie wholly within one. */
+/* After an abrupt event, substeps start this many levels shorter, or a brief bounce could lie wholly within one. */
 enum { RESTART_LEVELS = 10, DEEPEST_RESTART = 40 };
+
+/* Ideal friction can switch to and fro on rounding noise. After so many events at one instant, the next is not located, but
+ * waits for the end of a substep of this level. By then the model has moved clear, or it truly chatters. */
+enum { MOST_REPEATS = 64, INSTANT_LEVEL = 23 };
 
 /* Down to this level, substeps are also shortened for what may be mere noise: tiny states, growth and near crossings. */
 enum { WARY_LEVEL = 20 };
 
+/* An indicator that is mere noise bends at any length. So it may shorten only so many deep substeps in vain, in one step. */
+enum { DEEP_LEVEL = 12, MOST_FALSE_ALARMS = 256 };
+
+/* From this level on, a state goes wherever its slope takes it. */
+enum { UNCONFINED_LEVEL = 44 };
+
 /* ROS34PW2, of Rang and Angermann (2005). It is L-stable, and of order 3 whatever stands in for the Jacobian.
  * The weights of its result, and of a second one of order 2, are B and B_ROUGH. */
 static const double GAMMA = 0.435866521508459;
-static const double ALPHAS[STAGES][STAGES - 1] = {{0}, {0.87173304301691801}, {0.84457060015369423, -0.11299064236484185}, {0, 0, 1}};
+static const double ALPHAS[STAGES][STAGES - 1] = {{0}, {INNER_SHARE}, {0.84457060015369423, -0.11299064236484185}, {0, 0, 1}};
 static const double GAMMAS[STAGES][STAGES - 1] = {
     {0}, {-0.87173304301691801}, {-0.90338057013044082, 0.054180672388095326},
     {0.24212380706095346, -1.2232505839045147, 0.54526025533510214}};
 static const double B[STAGES] = {0.24212380706095346, -1.2232505839045147, 1.545260255335102, 0.435866521508459};
 static const double B_ROUGH[STAGES] = {0.37810903145369372, -0.096042292212423178, 0.5, 0.2179332607542295};
 
-/* A substep. It runs between two shares of the unit's step, which are exact on the grid where times are not. */
-typedef struct {
-    double from, to, end_time;
-} Span;
-
-static double length_of(const Solver *s, Span span) { return (span.to - span.from) * s->unit->step; }
+/* A model may not recover from a point that is far off, and may fail at one outside a state's declared range. So a substep
+ * is too long if it takes a state much further than that has ever been, or out of its range by more than the tolerance.
+ * One that is out by less is put on the edge. A range does not bind a state that has left it. */
+bool point_confine(Solver *s, double h) {
+    if (s->at.level < UNCONFINED_LEVEL) EACH_STATE(i) {
+        double x = s->states[i], tried = s->next_states[i];
+        double reach = h * s->diagonal[i] < -1 ? 6 : 2; /* a stiff state's stages overshoot its goal threefold */
+        if (!(fabs(tried - x) <= reach * larger(larger(fabs(x), s->peaks[i]), s->nominals[i]))) return false;
+        if (is_in_range(s, i, tried) || !is_in_range(s, i, x)) continue;
+        s->next_states[i] = smaller(larger(tried, s->least[i]), s->most[i]);
+        if (fabs(tried - s->next_states[i]) > s->tolerance * size_of(s, i)) return false;
+    }
+    return true;
+}
 
 static inline __attribute__((always_inline)) double mixed(const Solver *s, const double *weights, int count, int i) {
     double sum = 0;
@@ -44,7 +64,8 @@ static inline __attribute__((always_inline)) bool take_stage(Solver *s, int stag
     double *k = s->stages[stage], *point = s->next_states, *carried = s->scratch[0];
     if (stage) {
         EACH_STATE(i) point[i] = s->states[i] + mixed(s, alphas, stage, i);
-        if (!model_place(s, smaller(s->at.time + h * (alphas[0] + alphas[1] + alphas[2]), end_time), point)) return false;
+        double time = smaller(s->at.time + h * (alphas[0] + alphas[1] + alphas[2]), end_time);
+        if (!point_confine(s, h) || !model_place(s, time, point)) return false;
         if ((stage == 1 && !model_indicators(s, s->inner_indicators)) || !model_slopes(s, k)) return false;
     }
     if (is_gentle(s, h)) {
@@ -65,11 +86,24 @@ static bool take_stages(Solver *s, double h, double end_time) {
     if (!(take_stage(s, 0, h, end_time) && take_stage(s, 1, h, end_time) && take_stage(s, 2, h, end_time) && take_stage(s, 3, h, end_time)))
         return false;
     EACH_STATE(i) s->next_states[i] = s->states[i] + mixed(s, B, STAGES, i);
-    return true;
+    return point_confine(s, h);
 }
 
-static bool evaluate_end(Solver *s, double time) {
+bool point_evaluate(Solver *s, double time) {
     return model_place(s, time, s->next_states) && model_indicators(s, s->next_indicators) && model_slopes(s, s->next_slopes);
+}
+
+/* A range is no limiter: a state that was put on its edge, and still moves outwards there, does leave it. */
+static bool evaluate_end(Solver *s, double time) {
+    if (!point_evaluate(s, time)) return false;
+    bool has_left = false;
+    EACH_STATE(i) {
+        double slope = s->next_slopes[i], *x = s->next_states + i;
+        if (!slope || *x != (slope > 0 ? s->most[i] : s->least[i])) continue;
+        double unconfined = s->states[i] + mixed(s, B, STAGES, i);
+        has_left |= *x != unconfined, *x = unconfined;
+    }
+    return !has_left || point_evaluate(s, time);
 }
 
 /* The method damps whatever is too fast for a substep, even a motion that grows. While that is smaller than the tolerance,
@@ -112,64 +146,46 @@ static double estimate_error(Solver *s, double h, const double *defects) {
     return worst;
 }
 
-/* Above 1 if an indicator with the same sign at both ends bends so much that it may have crossed zero twice between them. */
-static double bend_of_indicators(const Solver *s) {
-    double share = ALPHAS[1][0], worst = 0;
-    for (int i = 0; s->at.level < WARY_LEVEL && i < s->indicator_count; i++) {
-        double first = s->indicators[i], last = s->next_indicators[i];
-        double bend = (s->inner_indicators[i] - first - share * (last - first)) / (share * (1 - share));
-        if ((first > 0) == (last > 0)) worst = larger(2 * fabs(bend / (first + last)), worst); /* which drops a NaN */
-    }
-    return worst;
-}
-
-/* Gives a substep's error, in tolerances. If that is at most 1, the model is left at its end. */
-static double try_span(Solver *s, Span span) {
+double span_try(Solver *s, Span span) {
     double h = length_of(s, span), *defects = s->defects;
     s->was_refused = !((!(s->state_count || s->indicator_count) || take_stages(s, h, span.end_time)) && evaluate_end(s, span.end_time));
     if (s->was_refused) return INFINITY;
     EACH_STATE(i) defects[i] = h * s->next_slopes[i] - s->stages[STAGES - 1][i];
-    double error = larger(estimate_error(s, h, defects), bend_of_indicators(s));
+    double bend = s->at.level < WARY_LEVEL && s->false_alarms < MOST_FALSE_ALARMS ? crossings_bend(s) : 0;
+    s->false_alarms += bend > 1 && s->at.level >= DEEP_LEVEL;
+    double error = larger(estimate_error(s, h, defects), bend);
     double doubt = error <= 1 ? jacobian_doubt(s, h, span.end_time, defects) : -1;
-    if (doubt == 0 && !evaluate_end(s, span.end_time)) return INFINITY;
+    if (doubt == 0 && !point_evaluate(s, span.end_time)) return INFINITY;
     return larger(error, doubt);
 }
 
-static bool has_crossed(const Solver *s) {
-    for (int i = 0; i < s->indicator_count; i++)
-        if ((s->indicators[i] > 0) != (s->next_indicators[i] > 0)) return true;
-    return false;
+/* A model may name a time event again that has had its turn, if a rounding made it miss that. It then gets another a moment
+ * later, and from there on one after each substep, as in the standard's loop. */
+static double due_time(const Solver *s) {
+    double since = s->at.behind_since;
+    return since < INFINITY ? since + unit_slack(s->unit, since) / 2 : s->unit->events.next_time;
 }
 
-/* Shortens a substep in which an indicator has crossed zero, so that it ends just after that. Each try is a whole
- * substep from the same start, as no interpolation is to be trusted with a stiff state. False if one fails its test. */
-static bool locate_event(Solver *s, Span *span) {
-    double before = span->from, close_enough = (span->to - span->from) * s->tolerance / 64;
-    while (span->to - before > close_enough) {
-        Span part = {span->from, before + (span->to - before) / 2};
-        if (part.to == before || part.to == span->to) break;
-        part.end_time = smaller(s->at.time + length_of(s, part), span->end_time);
-        if (try_span(s, part) > 1) return false;
-        if (has_crossed(s)) *span = part;
-        else before = part.to;
-    }
-    return try_span(s, *span) <= 1;
-}
-
-/* The share of the step from `start` at which the next time event is due. One that has had its turn never is. */
+/* The share of the step from `start` at which a time event lies ahead. */
 static double due_share(const Solver *s, double start) {
-    double next = s->unit->events.next_time;
-    return next > s->at.time ? (next - start) / s->unit->step : INFINITY;
+    return due_time(s) > s->at.time ? (due_time(s) - start) / s->unit->step : INFINITY;
 }
 
 static double slack_share(const Solver *s, double start) { return unit_slack(s->unit, start + s->unit->step) / s->unit->step; }
 
-/* Up to the next point of the grid, or to a time event. One that misses a point by a rounding counts as lying on it. */
+/* How late its time events may be by now, if the model adds up their times. It is far less than lies between two of them. */
+static double drift_share(const Solver *s) {
+    double count = s->at.time_events + 1, gap = smaller((s->at.time - s->unit->start) / count, s->unit->step);
+    return smaller(count * DBL_EPSILON / 2 * larger(fabs(s->at.time), fabs(s->unit->start)), gap / 1024) / s->unit->step;
+}
+
+/* Up to the next point of the grid, or to a time event. One that misses a point by a rounding counts as lying on it.
+ * A step goes on past its end only to reach one. */
 static Span next_span(const Solver *s, double start, double from) {
     double points = (double)(1ll << s->at.level), due = due_share(s, start), slack = slack_share(s, start);
-    double to = smaller(((int64_t)(from * points) + 1) / points, 1);
+    double to = ((int64_t)(from * points) + 1) / points;
     if (due < to - slack) to = larger(due, from);
-    double end_time = due <= to + slack ? s->unit->events.next_time : start + to * s->unit->step;
+    double end_time = due <= to + slack ? due_time(s) : start + to * s->unit->step;
     return (Span){from, to, larger(end_time, s->at.time)};
 }
 
@@ -178,19 +194,18 @@ static bool give_up(Solver *s, const char *kind, const char *reason) {
 }
 
 static bool is_undefined(Solver *s) {
-    return give_up(s, "undefined", "the model discards the states that lie ahead, or its derivatives are not finite there");
+    return give_up(s, "undefined", "the model discards the states that lie ahead, or its derivatives or event indicators are no numbers there");
 }
 
 /* Finds the longest substep from that share which passes the error test, and ends at any state event. */
-static bool find_span(Solver *s, double start, Span *span, bool *is_state_event) {
+static bool find_span(Solver *s, double start, Span *span, bool locates) {
     *span = next_span(s, start, span->to);
     bool is_fresh = jacobian_is_stale(s, length_of(s, *span));
     if (is_fresh && !jacobian_refresh(s, length_of(s, *span))) return false;
     for (;;) {
         if (s->state_count) jacobian_in_time(s, length_of(s, *span));
-        double error = try_span(s, *span), failed_to = span->to;
-        *is_state_event = error <= 1 && has_crossed(s);
-        if (*is_state_event ? locate_event(s, span) : error <= 1) {
+        double error = span_try(s, *span), failed_to = span->to;
+        if (error <= 1 && (locates ? crossings_end_span(s, span) : crossings_confirm(s, span->end_time))) {
             /* The error grows with the cube of the length. */
             bool is_whole = (span->to - span->from) * (1ll << s->at.level) == 1;
             if (s->at.level && is_whole && error < 1.0 / 12) s->at.level--;
@@ -214,30 +229,51 @@ static void accept(Solver *s, double end_time) {
     s->at.time = end_time;
     memcpy(s->indicators, s->next_indicators, s->indicator_count * sizeof(double));
     EACH_STATE(i) {
-        s->peaks[i] = larger(s->peaks[i], smaller(fabs(s->states[i]), s->nominals[i]));
+        s->peaks[i] = larger(s->peaks[i], fabs(s->states[i]));
         s->states[i] = s->next_states[i], s->slopes[i] = s->next_slopes[i];
     }
 }
 
+/* Inputs jump in most steps, so a quiet event gets short substeps only if a look ahead calls for them. */
+static void restart(Solver *s) {
+    int64_t level = larger(s->at.level, smaller(s->at.level + RESTART_LEVELS, DEEPEST_RESTART));
+    double h = s->unit->step / (1ll << level), until_due = due_time(s) - s->at.time;
+    if (s->at.upset == ABRUPT_EVENT || (s->state_count && crossings_are_near(s, until_due > 0 ? smaller(h, until_due) : h))) s->at.level = level;
+}
+
+/* A time event that belongs at the step's end comes before its row, even if it has drifted behind that. */
+static bool is_done(const Solver *s, double start, Span span) {
+    return span.to >= 1 && due_share(s, start) > 1 + slack_share(s, start) + drift_share(s);
+}
+
 bool solver_step(Solver *s, double start) {
-    if (!model_indicators(s, s->next_indicators)) return is_undefined(s);
-    if (!has_crossed(s)) memcpy(s->indicators, s->next_indicators, s->indicator_count * sizeof(double));
-    else if (!model_event(s, false)) return false; /* the new inputs have done that */
+    double lead = (s->at.time - start) / s->unit->step;
+    Span span = {.to = lead > slack_share(s, start) ? lead : 0};
     bool has_slopes = false;
-    Span span = {0};
-    for (int substeps = 0, state_events = 0; !s->unit->ended; substeps++) {
-        if (span.to == 1 && due_share(s, start) > 1 + slack_share(s, start)) break;
+    s->false_alarms = 0;
+    int repeats = 0;        /* state events in a row, each within an instant of the last */
+    double last_event = -1; /* as a share of the step */
+    for (int substeps = 0, state_events = 0; !s->unit->ended && !is_done(s, start, span); substeps++) {
         if (substeps == MOST_SUBSTEPS) return give_up(s, "inaccurate", "one step had taken a million substeps");
         if (!has_slopes && !model_slopes(s, s->slopes)) return is_undefined(s);
-        bool is_state_event, wants_event, has_time_event = s->unit->events.next_time > s->at.time;
-        if (!find_span(s, start, &span, &is_state_event)) return false;
+        bool is_stuck = repeats >= MOST_REPEATS && s->at.upset;
+        if (is_stuck) s->at.level = INSTANT_LEVEL;
+        else if (s->at.upset && s->indicator_count) restart(s);
+        s->at.upset = NO_EVENT;
+        if (!find_span(s, start, &span, !is_stuck)) return false;
+        bool is_state_event = crossings_show(s), is_time_event = span.end_time >= due_time(s), wants_event;
         accept(s, span.end_time);
-        if (!model_complete(s, span.to == 1, &wants_event)) return false;
-        has_slopes = !(is_state_event || wants_event || (has_time_event && s->at.time >= s->unit->events.next_time));
-        if (!has_slopes && !s->unit->ended && !model_event(s, span.to == 1)) return false;
+        if (!model_complete(s, span.to >= 1, &wants_event)) return false;
+        /* The standard's loop reads them here, and an export may show a crossing only now. */
+        if (!s->unit->ended && !model_indicators(s, s->next_indicators)) return is_undefined(s);
+        is_state_event |= crossings_show(s);
+        s->at.time_events += is_time_event;
+        has_slopes = !(is_state_event || is_time_event || wants_event);
+        if (!has_slopes && !s->unit->ended && !model_event(s, span.to >= 1)) return false;
         if (!is_state_event) continue;
         if (++state_events == MOST_STATE_EVENTS) return give_up(s, "chatter", "one step had met ten thousand state events");
-        s->at.level = larger(s->at.level, smaller(s->at.level + RESTART_LEVELS, DEEPEST_RESTART));
+        repeats = (span.to - last_event) * (1 << INSTANT_LEVEL) <= 2 ? repeats + 1 : 0;
+        last_event = span.to, s->at.upset = ABRUPT_EVENT, s->false_alarms = 0;
     }
     return true;
 }

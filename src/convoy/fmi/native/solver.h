@@ -1,7 +1,7 @@
 /* Convoy's own solver, for a model-exchange FMU. docs/solver.md says what users can rely on.
  *
- * exchange.c makes the FMI calls, solver.c takes the substeps, jacobian.c follows how the model's slopes depend on its
- * states, and solver_state.c holds and saves all that.
+ * exchange.c makes the FMI calls, solver.c takes the substeps, crossings.c finds state events, jacobian.c follows how
+ * the model's slopes depend on its states, and solver_state.c holds and saves all that.
  *
  * Rows must have the same bits on every machine. So these files use + - * / alone, and no function of libm.
  * A change to any row's bits needs a new VERSION in scenario/model/solvers.py.
@@ -17,20 +17,38 @@
 
 enum { STAGES = 4, MOST_STATES = 20000, MOST_INDICATORS = 1 << 20 };
 
+#define INNER_SHARE 0.87173304301691801 /* of a substep, at which its second stage lies */
+
+/* What has happened since the last substep. An abrupt event has moved a state, or turned an indicator. */
+enum { NO_EVENT, QUIET_EVENT, ABRUPT_EVENT };
+
 /* What one step leaves for the next, beside the first few vectors and the Jacobian. */
 typedef struct {
     double time;     /* of the states. It never goes back */
     double strength; /* a bound on the rates of the Jacobian's motions */
+    double behind_since; /* the time since which the model has named a time event that is not ahead, or infinity */
+    int64_t time_events; /* so far */
     int64_t level;   /* a substep is the unit's step, halved so many times */
     int64_t evaluations, refreshed_at, probed_at, next_scan_at; /* counts of the model's evaluations */
     int64_t entry_count;                             /* of the Jacobian. 0 until it has been worked out */
-    int64_t uses_directions, depends_on_time;
+    int64_t uses_directions, depends_on_time, upset;
 } Progression;
+
+/* What a description declares of `count` states in a row. */
+typedef struct {
+    double count, nominal, least, most;
+} Declared;
+
+/* A substep. It runs between two shares of the unit's step, which are exact on the grid where times are not. */
+typedef struct {
+    double from, to, end_time;
+} Span;
 
 typedef struct Solver {
     Loop *loop;
     Unit *unit;
-    int state_count, indicator_count, reference_count;
+    int state_count, indicator_count, reference_count, declared_count;
+    Declared *declared;
     uint32_t *references; /* of the states and then of their slopes, if the model gives directional derivatives */
     void *set_time, *set_states, *get_states, *get_slopes, *get_nominals, *get_indicators, *get_reals, *get_direction;
     void *complete, *enter_event, *update, *leave_event;
@@ -40,15 +58,19 @@ typedef struct Solver {
 
     /* The vectors lie in one block, in this order. Saved states hold those before `next_indicators`. */
     double *indicators, *states, *nominals;
-    double *peaks;       /* each state's largest size so far, up to its nominal */
-    double *nudges;      /* by which the Jacobian moved each state */
+    double *lags;        /* 1 for each indicator that has been seen to lag; see crossings.c */
+    double *peaks;       /* each state's largest size so far */
+    double *nudges;      /* by which the Jacobian and its probe move each state, up or down */
     double *diagonal;    /* of the Jacobian */
     double *response;    /* of the slopes to the probe, where the Jacobian was worked out */
     double *next_indicators, *inner_indicators; /* at a substep's end, and at its second stage */
+    double *declared_nominals, *least, *most;
+    double *earlier_states;                     /* just before a state event */
     double *slopes, *next_states, *next_slopes, *time_slopes, *defects, *stages[STAGES], *scratch[3];
 
     Sparse jacobian;
     double factored_for; /* the length of substep, or NaN */
+    int false_alarms;    /* of bending indicators, in this step since its last state event */
     bool was_refused;    /* by the model, in the last try at a substep */
 } Solver;
 
@@ -63,9 +85,12 @@ static inline bool is_gentle(const Solver *s, double h) { return h * s->at.stren
 
 /* A state may be far smaller than its nominal, as some exporters give 1 for each. But it counts as at least a share of it. */
 static inline double size_above(const Solver *s, int i, double share) {
-    return larger(larger(fabs(s->states[i]), s->peaks[i]), share * s->nominals[i]);
+    return larger(larger(fabs(s->states[i]), smaller(s->peaks[i], s->nominals[i])), share * s->nominals[i]);
 }
 static inline double size_of(const Solver *s, int i) { return size_above(s, i, 0x1p-10); }
+
+static inline bool is_in_range(const Solver *s, int i, double x) { return x >= s->least[i] && x <= s->most[i]; }
+static inline double length_of(const Solver *s, Span span) { return (span.to - span.from) * s->unit->step; }
 
 static inline bool are_finite(const Solver *s, const double *values) {
     bool all = true;
@@ -73,14 +98,28 @@ static inline bool are_finite(const Solver *s, const double *values) {
     return all;
 }
 
-/* exchange.c. These give false if the model refuses the point, or a slope is not finite. That alone is no failure. */
+/* exchange.c. These give false if the model refuses the point, a slope is not finite, or an indicator has become NaN.
+ * That alone is no failure. */
 bool model_place(Solver *, double time, const double *states);
 bool model_slopes(Solver *, double *slopes);
 bool model_indicators(Solver *, double *indicators);
+bool model_catch_up(Solver *); /* FMI 2.0 only: has it work out all its variables */
 bool model_direction(Solver *, const double *seed, double *change);
 /* These give false only on a failure. */
 bool model_complete(Solver *, bool step_is_done, bool *wants_event);
 bool model_event(Solver *, bool step_is_done);
+
+/* solver.c. The point is that of `next_states`. */
+bool point_confine(Solver *, double h);     /* false if the model is not to be shown it */
+bool point_evaluate(Solver *, double time); /* fills `next_indicators` and `next_slopes` */
+double span_try(Solver *, Span);            /* its error, in tolerances. If that is at most 1, the model is left at its end */
+
+/* crossings.c */
+bool crossings_show(const Solver *);  /* between `indicators` and `next_indicators` */
+double crossings_bend(const Solver *);
+bool crossings_confirm(Solver *, double time);
+bool crossings_end_span(Solver *, Span *); /* at the first of them, once it has passed its test. False if a part fails that */
+bool crossings_are_near(Solver *, double h);
 
 /* jacobian.c. All but the last are about the present states and slopes. */
 bool jacobian_refresh(Solver *, double h); /* false on a failure */

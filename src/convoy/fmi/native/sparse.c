@@ -27,7 +27,6 @@ static int list_common(const uint64_t *one, const uint64_t *other, size_t words,
 }
 
 bool columns_reserve(Columns *columns, int size, long entries) {
-    if (entries > MOST_SPARSE_ENTRIES) return false;
     if (!columns->starts) columns->starts = calloc(size + 1, sizeof(int));
     int *rows = realloc(columns->rows, (entries + 1) * sizeof *rows);
     if (rows) columns->rows = rows;
@@ -107,7 +106,8 @@ bool sparse_analyse(Sparse *s) {
     if (ok) {
         colour(s, square);
         memset(square.bits, 0, bytes);
-        ok = columns_reserve(&s->factors, n, choose_order(s, square, lists, lists + n));
+        long entries = choose_order(s, square, lists, lists + n);
+        ok = entries <= MOST_SPARSE_ENTRIES && columns_reserve(&s->factors, n, entries);
     }
     if (ok) lay_out_factors(s, square, lists, lists + n);
     free(square.bits), free(lists);

@@ -25,9 +25,8 @@ typedef struct {
 
 enum { MOST_SPARSE_ENTRIES = 1 << 23 };
 
-/* These two give false if there is no memory, or there would be more entries than that. */
-bool columns_reserve(Columns *, int size, long entries); /* it keeps those that it has */
-bool sparse_analyse(Sparse *);
+bool columns_reserve(Columns *, int size, long entries); /* it keeps those that it has. False if there is no memory */
+bool sparse_analyse(Sparse *);                           /* likewise, or if the factors would have more entries than that */
 
 void sparse_factor(Sparse *, double shift);
 static inline double sparse_inverse_pivot(const Sparse *s, int column) { return s->factors.values[s->diagonals[column]]; }

@@ -202,10 +202,25 @@ static double told_tolerance(const Unit *unit) { return unit->solver ? 0 : unit-
 
 bool unit_set_up(Loop *loop, Unit *unit) { return EXPERIMENT("SetupExperiment", int); }
 
+/* Looks for a function that a library may lack. */
+static void *optional_function(const Unit *unit, const char *name) {
+    char symbol[1024];
+    snprintf(symbol, sizeof symbol, "%s%s", unit->prefix, name);
+    return MODELS(dlsym)(unit->library, symbol);
+}
+
+static bool tell_intervals(Loop *loop, Unit *unit) {
+    for (const Clock *clock = unit->clocks; clock < unit->clocks + unit->clock_count; clock++)
+        if (clock->told_interval && optional_function(unit, "fmi3SetIntervalDecimal") &&
+            !CALL("SetIntervalDecimal", (void *, const uint32_t *, size_t, const double *), &(uint32_t){clock->reference}, 1, &clock->told_interval))
+            return false;
+    return true;
+}
+
 bool unit_initialise(Loop *loop, Unit *unit) {
     if (unit->solver && !solver_prepare(unit->solver)) return false;
     fill_heaps_gaps();
-    if (unit->version == 3) return EXPERIMENT("EnterInitializationMode", bool);
+    if (unit->version == 3) return EXPERIMENT("EnterInitializationMode", bool) && tell_intervals(loop, unit);
     return unit_call(loop, unit, "EnterInitializationMode");
 }
 
@@ -237,7 +252,7 @@ static bool settle_one_event(Loop *loop, Unit *unit, bool step_is_done) {
     return unit_fail(loop, unit, "error", "its events did not settle in %d rounds", MOST_ROUNDS);
 }
 
-/* Several time events may be due by now. One that a model names again, once it has had its turn, gets no other. */
+/* Several time events may be due by now. One that a model names again, once it has had its turn, waits until time has passed. */
 bool unit_settle_events(Loop *loop, Unit *unit, double now, bool step_is_done) {
     for (int round = 0; round < MOST_ROUNDS; round++) {
         double named = unit->events.next_time;
@@ -266,9 +281,7 @@ enum { NO_EARLIER_STATE = 1 };
 
 /* FMI 2.0 lets a model withhold its time, and some give none but 0. Only a time that it tells speaks against it. */
 static bool has_reached2(Unit *unit, double time) {
-    char symbol[1024];
-    snprintf(symbol, sizeof symbol, "%sfmi2GetRealStatus", unit->prefix);
-    Status (FMI *query)(void *, int, double *) = MODELS(dlsym)(unit->library, symbol);
+    Status (FMI *query)(void *, int, double *) = optional_function(unit, "fmi2GetRealStatus");
     double reached = NAN;
     if (!query || query(unit->instance, FMI2_LAST_SUCCESSFUL_TIME, &reached) > WARNING) return true;
     return isnan(reached) || (reached == 0 && time > 0) || has_reached(unit, reached, time + unit->step);

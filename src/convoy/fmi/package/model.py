@@ -116,6 +116,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     may_read_clock: bool = False  # by its code. Only in a runner is that clock the run's
     is_known_open: bool = False  # `convoy reference` has probed it, and a host would give it no runner
     uses_events: bool = False
+    told_clocks: tuple[int, ...] = ()  # the references of the input clocks that must be told their interval
     discrete: tuple[str, ...] = ()  # set only when they change, and then in event mode if it uses that
     version: str = ""
     description: str = ""

@@ -122,6 +122,12 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int, wine: bool)
         can_serialize=description.can("canGetAndSetFMUState") and description.can("canSerializeFMUState"),
         needs_tool=description.can("needsExecutionTool") and not in_python,
         uses_events=uses_events,
+        told_clocks=tuple(
+            source.reference
+            for source in description.variables
+            if (source.type, source.causality) == ("Clock", "input")
+            and source.get("intervalVariability") in ("fixed", "tunable")
+        ),
         discrete=(*tunable, *(changing if uses_events else ())),
         version=root.get("version", ""),
         description=root.get("description", ""),

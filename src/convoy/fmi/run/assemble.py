@@ -2,6 +2,7 @@
 
 import math
 import os
+import struct
 from collections.abc import Collection, Iterable, Sequence
 from pathlib import PurePath
 
@@ -106,8 +107,13 @@ def _pace(member: Member, step_s: float, care: Care, told_stop: bool) -> Pace:
 
 def _clocks(model: Model, step_s: float) -> bytes:
     clocks = zip(model.timing.clocks, clock_steps(model.timing, step_s), strict=True)
+    told = {
+        each.reference: model.own_time(each.interval_s)
+        for each in model.timing.clocks
+        if each.reference in model.told_clocks
+    }
     return b"".join(
-        number.to_bytes(8, "little") for clock, steps in clocks for number in (clock.reference, *steps)
+        struct.pack("<3qd", each.reference, *steps, told.get(each.reference, 0)) for each, steps in clocks
     )
 
 
