@@ -169,7 +169,7 @@ def test_a_host_brings_another_hosts_closing_to_a_cluster_that_has_no_record_of_
 
     until(lambda: has_closing(checked_file.read(mover / "data/heard-s-2", Heard)))
     lab.down()
-    settings = tomllib.loads((mover / "host.toml").read_text()) | {"broker_networks": ["127.0.0.1"]}
+    settings = tomllib.loads((mover / "host.toml").read_text()) | {"broker_networks": ["127.0.0.0/8"]}
     del settings["proxy"]  # the fleet's
     (mover / "host.toml").write_text(tomli_w.dumps(settings))
     deploy.write(describe(tmp_path / "new.toml"), new := tmp_path / "new")

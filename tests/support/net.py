@@ -6,7 +6,7 @@ import functools
 import random
 import socket
 from contextlib import asynccontextmanager, contextmanager
-from itertools import zip_longest
+from itertools import cycle, zip_longest
 from pathlib import Path
 
 import uvloop
@@ -112,14 +112,14 @@ def ask_relay(fleet, dialler, address):
     return connection
 
 
-def own_addresses(count):
-    """On one loopback address that is drawn for them, as a fleet's is, so that nobody else can take them.
+_DRAWS = random.SystemRandom()
+_HOST = ".".join(["127", *(str(_DRAWS.randint(2, 254)) for _ in range(3))])
+_PORTS = cycle(range(4_000, 10_000))  # below those of fleets, and those that the kernel hands out
 
-    Their ports lie below those that the kernel hands out, and those of fleets.
-    """
-    draws = random.SystemRandom()
-    host = ".".join(["127", *(str(draws.randint(2, 254)) for _ in range(3))])
-    return [f"{host}:{port}" for port in draws.sample(range(4_000, 10_000), count)]
+
+def own_addresses(count):
+    """On a loopback address that is drawn for this process, as a fleet's is, so nobody else takes them."""
+    return [f"{_HOST}:{next(_PORTS)}" for _ in range(count)]
 
 
 def own_address():
