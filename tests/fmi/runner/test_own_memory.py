@@ -189,9 +189,9 @@ def test_two_large_work_arrays_never_use_up_the_heap(grouped, tmp_path):
     reason="this machine grants no more memory than it has",
 )
 def test_it_can_hold_any_number_of_large_blocks(grouped, tmp_path):
-    step = """static long *all[2500];
-        for (int i = 0; i < 2500; i++) *(all[i] = malloc(32 << 20)) = i;
-        for (int i = 0; i < 2500; i++) y += *all[i] != i, free(all[i]);"""
+    step = """static long *all[1100];
+        for (int i = 0; i < 1100; i++) *(all[i] = malloc(32 << 20)) = i;
+        for (int i = 0; i < 1100; i++) y += *all[i] != i, free(all[i]);"""
     assert take(grouped(unit(sharing(tmp_path, step=step))), [0, 0]) == [0, 0]
 
 

@@ -23,3 +23,18 @@ def test_a_restored_model_has_what_it_had_read_and_replays_for_the_rest(
         group.restore(image)
     with pytest.raises(Uncontained, match="variable"):
         take(group, [1])
+
+
+@pytest.mark.parametrize(
+    "look",
+    ['y = !getenv("QX_DEBUG");', 'y = strcmp(getenv("QX_USER"), resources);'],
+    ids=["a like name", "a neighbour"],
+)
+def test_no_register_carries_an_unread_value_into_an_image(model, contained, tmp_path, monkeypatch, look):
+    """Bug 5106. The trap for `rdtsc` saves all registers on the model's stack."""
+    for name, value in ("QX_A", "open-sesame"), ("QX_USER", "me"), ("QX_B", "open-sesame"):
+        monkeypatch.setenv(name, value)
+    group = contained(model(step=f"{look} __builtin_ia32_rdtsc();"))
+    take(group, [0])
+    group.save(tmp_path / "image")
+    assert b"sesame" not in (tmp_path / "image").read_bytes()

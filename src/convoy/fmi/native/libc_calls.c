@@ -109,15 +109,32 @@ static int our_clock_nanosleep(clockid_t clock, int flags, const struct timespec
 /* Each of the host's variables lies in the first stack, after a mark; see runner/variables.py. */
 static char **first_variables, *last_text;
 
+/* libc's string functions load the text around the one that they are given, and a trap saves those registers on the models' stack.
+ * So names are compared byte by byte, and a model gets a copy that has no unread neighbours. */
+static bool has_name(const volatile char *text, const char *name) {
+    while (*name && *text == *name) text++, name++;
+    return !*name && *text == '=';
+}
+
+static char *apart(char *text) {
+    static char copies[1 << 20]; /* laid out as the first stack is. What lies beyond is handed out as it is */
+    size_t offset = text - (char *)first_variables, size = 0;
+    const volatile char *bytes = text;
+    if (offset < sizeof copies && copies[offset]) return copies + offset;
+    while (bytes[size]) size++;
+    if (offset + size >= sizeof copies) return text;
+    while (size--) copies[offset + size] = bytes[size];
+    return copies + offset;
+}
+
 static char *our_getenv(const char *name) {
-    size_t size = strlen(name);
-    for (char **each = environ; size && each && *each; each++) {
+    for (char **each = environ; *name && each && *each; each++) {
         char *text = *each;
-        if (*text != *name || strncmp(text, name, size) || text[size] != '=') continue;
+        if (!has_name(text, name)) continue;
         bool has_mark = (char *)first_variables < text && text <= last_text;
         while (has_mark && text[-1] == VARIABLE_LEFT_OUT) kernel_call(SYS_afs_syscall, 0, 0, 0, 0, 0, 0); /* the guard ends it */
         if (has_mark && text[-1] == VARIABLE_UNREAD) text[-1] = VARIABLE_READ;
-        return text + size + 1;
+        return (has_mark ? apart(text) : text) + strlen(name) + 1;
     }
     return NULL;
 }
