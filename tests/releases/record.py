@@ -148,7 +148,7 @@ def make_runs(night: Night) -> list[dict[str, object]]:
     unfinished = client.submit(folder / "unfinished.toml", priority=1)
     night.until(unfinished, lambda run: run.saved_step > 10)
     client.submit(folder / "queued.toml")
-    night.until(unfinished, lambda run: run.saved_step > 4000)
+    night.until(unfinished, lambda run: run.computed_step > 3500)
     night.fleet.pause("birch")
     for supplier in "ash", "birch":
         assert any(find(folder / "fleet/vaults" / supplier, "snapshots/*/*")), f"{supplier} has no snapshot"

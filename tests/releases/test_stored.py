@@ -11,7 +11,7 @@ import re
 import shutil
 import ssl
 import tarfile
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPSConnection
 from pathlib import Path
 
@@ -39,6 +39,7 @@ from convoy.fmi.runner import image
 from convoy.host.owner import access_log
 from convoy.host.owner import config as host_config
 from convoy.host.snapshots.store import Snapshots
+from convoy.vault.series import series_name
 from convoy.wire.link import enrolment
 from convoy.wire.link.route import Route
 from convoy.wire.messages import admin
@@ -200,8 +201,9 @@ def test_no_stored_snapshot_is_found_unfaithful(night):
     assert "unfaithful" not in str(night.client.run("unfinished").notes)
 
 
-def snapshot_steps(stored, supplier):
-    return {int(path.name[:12]) for path in stored.glob(f"fleet/vaults/{supplier}/*/snapshots/*/*")}
+def snapshot_steps(stored, supplier, series=("*",)):
+    files = (path for each in series for path in stored.glob(f"fleet/vaults/{supplier}/*/snapshots/{each}/*"))
+    return {int(path.name[:12]) for path in files}
 
 
 def fetch(stored, supplier, run, to):
@@ -225,7 +227,8 @@ def fetch(stored, supplier, run, to):
 def test_a_stored_saved_state_is_trusted_only_if_it_is_signed(stored, facts, release, tmp_path):
     """Releases before 0.5.0 signed none."""
     (run,) = (run for run in facts["runs"] if run["name"] == "unfinished")
-    newest = max(snapshot_steps(stored, "ash")) if release >= (0, 5, 0) else None
+    first_copies = [series_name(f"{run['id']}/{group}") for group in range(3)]
+    newest = max(snapshot_steps(stored, "ash", first_copies)) if release >= (0, 5, 0) else None
     assert fetch(stored, "ash", run, tmp_path / "state") == newest
 
 
@@ -256,7 +259,7 @@ def test_the_ended_batches_that_the_other_tests_read_lie_in_that_releases_archiv
     since_0_6, night, stored, archive
 ):
     with tarfile.open(archive) as tar:
-        files = [Path(name) for name in tar.getnames() if name.startswith("archive/b")]
+        files = [Path(name) for name in tar.getnames() if re.match(r"archive/(cluster-\w+/)?b\w+/", name)]
     batches = {night.client.run(name).batch for name in ("finished", "failed", "cancelled")}
     assert {file.parent.name for file in files} == batches
     assert all((stored / file).exists() for file in files)
@@ -270,12 +273,13 @@ def test_a_rerun_gives_the_same_bits(night, stored, facts):
 
 def test_a_key_from_before_the_upgrade_names_its_batch(night, stored, archive, facts, release):  # bug 496
     logs = b"".join(path.read_bytes() for path in stored.glob("fleet/nodes/b*/data/**/*") if path.is_file())
-    key = re.search(rb"\xa3key\xd9 ([0-9a-f]{32})", logs)[1].decode()
-    if archive.name == "0.6.0.tar.xz":  # its digests are today's, so the same scenarios give the same batch
-        again = night.client.submit(
-            [stored / f"{name}.toml" for name in ("finished", "deleted", "failed")], key=key
-        )
-        assert again.batch == facts["runs"][0]["batch"]
+    key, *_ = keys = [each.decode() for each in re.findall(rb"\xa3key\xd9 ([0-9a-f]{32})", logs)]
+    if archive.name >= "0.6.0.tar.xz":  # its digests are today's, so the same scenarios give the same batch
+        files, again = [stored / f"{name}.toml" for name in ("finished", "deleted", "failed")], []
+        for key in set(keys):
+            with suppress(Refused):  # another batch's
+                again.append(night.client.submit(files, key=key).batch)
+        assert again == [facts["runs"][0]["batch"]]
         return
     refusal = r"before the upgrade.* see convoy status \w+\. A new key would"
     if release >= (0, 6, 0):  # that recorded who submitted
@@ -334,7 +338,7 @@ def test_the_removed_broker_and_the_metrics_token_are_remembered(night, facts):
     connection.close()
 
 
-def test_configuration_files_certificates_and_audit_logs_are_read(stored):
+def test_configuration_files_certificates_and_audit_logs_are_read(stored, release):
     fleet = stored / "fleet"
     founders = broker_config.load(fleet / "nodes/broker-1/broker.toml").brokers
     addresses = {name: site.address for name, site in founders.items()}
@@ -342,7 +346,7 @@ def test_configuration_files_certificates_and_audit_logs_are_read(stored):
     assert addresses == host.brokers
     assert addresses.items() < profile.load(fleet / "profile.toml").brokers.items()
     assert addresses.items() < read_layout(fleet).brokers.items()
-    assert host.policy_of("lag").seats == 2
+    assert host.policy_of("lag").seats == (2 if release < (0, 7, 0) else 4)
     events = {entry["event"] for entry in access_log.entries(host)}
     assert events and "unreadable" not in events
     chain = x509.load_pem_x509_certificates((host.credentials / "certificate.pem").read_bytes())
