@@ -1,12 +1,13 @@
 /* Finds state events: where an event indicator passes between "above zero" and "not above".
  *
  * An indicator may lag. OpenModelica's see old values of the algebraic variables that no derivative needs, until the model
- * is made to catch up. But that also checks its assertions, and records the point for `delay`. So it is done only at the end
- * of a substep that has passed its test, and been cut at any crossing that shows without it.
+ * is made to catch up. But that also checks its assertions, and records the point for `delay`. So it is done only after
+ * an event, and at the end of a substep that has passed its test and been cut at any crossing that shows without it.
  */
 #include "solver.h"
 
-static const double PRECISION = 0x1p-40; /* of an event's time, as a share of its substep */
+/* Of an event's time, as a share of its substep. Any closer, and the noise of a model's own iterations decides the event. */
+static const double PRECISION = 0x1p-32;
 
 typedef enum { PROMPT = 1, LAGGING = 2, ALL = 3, PAST_ZERO = 4 } Which;
 
@@ -35,7 +36,7 @@ double crossings_bend(const Solver *s) {
 bool crossings_confirm(Solver *s, double time) {
     if (s->unit->version != 2 || !s->indicator_count) return true;
     double *fresh = s->inner_indicators;
-    if (!model_place(s, time, s->next_states) || !model_catch_up(s) || !model_indicators(s, fresh)) return false;
+    if (!model_catch_up(s, time) || !model_indicators(s, fresh)) return false;
     for (int i = 0; i < s->indicator_count; i++) {
         if ((fresh[i] > 0) != (s->next_indicators[i] > 0)) s->lags[i] = 1;
         s->next_indicators[i] = fresh[i];

@@ -55,9 +55,12 @@ bool solver_prepare(Solver *s) {
            solver_make_room(s);
 }
 
+static bool set_time(Solver *s, double time) {
+    return !has_failed(s) && may(s, ((Status(FMI *)(void *, double))s->set_time)(s->unit->instance, time), "SetTime");
+}
+
 bool model_place(Solver *s, double time, const double *states) {
-    return !has_failed(s) && may(s, ((Status(FMI *)(void *, double))s->set_time)(s->unit->instance, time), "SetTime") &&
-           may(s, with_vector(s, s->set_states, states, s->state_count), "SetContinuousStates");
+    return set_time(s, time) && may(s, with_vector(s, s->set_states, states, s->state_count), "SetContinuousStates");
 }
 
 bool model_slopes(Solver *s, double *slopes) {
@@ -73,10 +76,11 @@ bool model_indicators(Solver *s, double *indicators) {
     return true;
 }
 
-/* Asking for no variable will do. */
-bool model_catch_up(Solver *s) {
+/* Asking for no variable will do, if the model takes its point for a new one. */
+bool model_catch_up(Solver *s, double time) {
     typedef FMI Status GetReal(void *, const uint32_t *, size_t, double *);
-    return may(s, ((GetReal *)s->get_reals)(s->unit->instance, &(uint32_t){0}, 0, &(double){0}), "GetReal");
+    return s->unit->version != 2 ||
+           (set_time(s, time) && may(s, ((GetReal *)s->get_reals)(s->unit->instance, &(uint32_t){0}, 0, &(double){0}), "GetReal"));
 }
 
 bool model_direction(Solver *s, const double *seed, double *change) {
@@ -125,7 +129,8 @@ static bool read_nominals(Solver *s) {
 
 /* The states are read whether or not the model says that they have changed, as not every exporter does. */
 static bool read_after_event(Solver *s) {
-    if (!must(s, with_vector(s, s->get_states, s->next_states, s->state_count), "GetContinuousStates") ||
+    model_catch_up(s, s->at.time); /* or `delay` would make a ramp of each jump */
+    if (has_failed(s) || !must(s, with_vector(s, s->get_states, s->next_states, s->state_count), "GetContinuousStates") ||
         !must(s, with_vector(s, s->get_indicators, s->next_indicators, s->indicator_count), "GetEventIndicators"))
         return false;
     bool is_abrupt = crossings_show(s) || s->at.upset == ABRUPT_EVENT;

@@ -103,7 +103,7 @@ static inline bool are_finite(const Solver *s, const double *values) {
 bool model_place(Solver *, double time, const double *states);
 bool model_slopes(Solver *, double *slopes);
 bool model_indicators(Solver *, double *indicators);
-bool model_catch_up(Solver *); /* FMI 2.0 only: has it work out all its variables */
+bool model_catch_up(Solver *, double time); /* has it work out all its variables; see crossings.c */
 bool model_direction(Solver *, const double *seed, double *change);
 /* These give false only on a failure. */
 bool model_complete(Solver *, bool step_is_done, bool *wants_event);
