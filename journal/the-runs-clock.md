@@ -62,7 +62,6 @@ Their platforms stayed the same, and a fleet gave those digests too, also for a 
 ## What is left
 
 - A model that checks its licence again during years of simulated time sees it end. Its owner must set `images = false`.
-- If a group turns out open only in a run, all its units start again with the host's clock. One whose rows depend on that then fails the run (bug 4000).
-  To mend it, the worker would have to say which unit's runner was left, and the master to keep that for each unit.
+- A copy's clock followed its policy, its restore and its neighbours, until [it became a fact of the run](a-units-clock-is-recorded.md).
 - Hosts' files keep their true times, as does `/proc/stat`. Reading either makes a group impure.
 - `convoy reference` does not know that an owner has set `images = false`.

@@ -53,3 +53,25 @@ def test_a_real_error_is_told_at_once_and_costs_no_other_run_its_check(monkeypat
     assert not takes, "it waited for the other run"
     world.finish()
     assert first.status().error is None and len(takes) > 2
+
+
+@pytest.mark.parametrize("exact_state", [False, True])
+def test_a_takeover_of_a_failing_run_starts_no_second_instance(exact_state):  # bug 5060
+    world = world_of(exact_state=exact_state)
+    scenario = toys.ring(["ash", "birch"], 1500)
+    scenario = replace(scenario, connections=[each for each in scenario.connections if each.target != "u0.a"])
+    scenario.units["u1"].parameters["error_at"] = 1400
+    log = world.submit(scenario, scouts=False)
+    hosts = [host for host in world.hosts.values() if host.config.supplier == "ash"]
+    for host in hosts:
+        host.slice_s = 0.5
+
+    def has_ended():
+        assert sum(len(host.agent.copies) for host in hosts) <= 1
+        return log.status().state == "failed"
+
+    world.until(lambda: log.status().saved_step > 0)
+    assert seconds(world, "ash")
+    world.fail_over()
+    world.until(has_ended)
+    assert log.status().saved_step == 1399

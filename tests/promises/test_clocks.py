@@ -48,10 +48,7 @@ def test_a_contained_unit_keeps_the_runs_clock_beside_an_open_one(lab):
     assert lab.columns(run) == lab.reference("--date", date_of(lab, run))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 4000: its whole group starts again as open"
-)
-def test_also_beside_one_that_turns_out_open_only_in_the_run(lab):
+def test_also_beside_one_that_turns_out_open_only_in_the_run(lab):  # bug 4000
     lab.fmu("contained", [U, Y], top=TOP, step=STAMP)
     late = "if (R[3] == 2 && m->s.k == 5) pipe((int[2]){0});"
     lab.fmu("late", [U, Y, var("gain", 3, "parameter", 1)], step=late)

@@ -11,7 +11,7 @@ import msgspec
 from support import toys
 
 from convoy.fmi.run.progress import Progress
-from convoy.fmi.runner.guard import Uncontained
+from convoy.fmi.runner.calls import Uncontained, Unwatchable
 from convoy.host.agent import TICK_S, Agent
 from convoy.host.base.worker_messages import Create, Opened
 from convoy.host.owner.config import HostConfig
@@ -101,7 +101,8 @@ class Worker:
             action(*arguments)
         except Uncontained as reason:
             events, self.events = self.events, None
-            events.answered([Opened(str(reason))])
+            self.stuck = toys.Crash(0, self.stepper.group.step + 1, False) if self.stepper else None
+            events.answered([Opened(str(reason), isinstance(reason, Unwatchable))])
         except toys.Crash as crash:
             self.stuck = crash
             if not crash.hangs:
@@ -274,7 +275,7 @@ class Host:
         self.world.vault.setdefault((run, group), {})[step] = state = self.files.pop(file)
         self.world.after(0.3, done, len(state))
 
-    def keep(self, name, file):
+    def keep(self, name, file, models):
         self.world.vault[name] = self.files.pop(file)
 
     def fetch_kept(self, name, patience_s, to, done):

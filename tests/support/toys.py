@@ -233,6 +233,7 @@ class Crash(BaseException):
 class ToyModel(msgspec.Struct):
     is_contained: bool
     is_pure: bool = False
+    may_read_clock: bool = False
     access: Access = Access()
     own_process: None = None
     guarded_text: tuple = ()

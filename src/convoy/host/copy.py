@@ -37,6 +37,7 @@ from convoy.host.owner.config import HostConfig
 from convoy.host.snapshots.keeping import Keeping
 from convoy.host.snapshots.late_restore import LateRestore
 from convoy.host.snapshots.schedule import Snapshotting
+from convoy.host.unit_clocks import UnitClocks
 from convoy.host.workers.init_transcript import Transcript
 from convoy.host.workers.pending_replies import PendingReplies
 from convoy.host.workers.stuck_worker import StuckWatch
@@ -106,7 +107,13 @@ class HostedCopy:
     """Passes one copy's messages between its master and its worker, and watches the worker."""
 
     def __init__(
-        self, agent: HostingAgent, place: Reserve, models: list[Model], start: Start, master: str
+        self,
+        agent: HostingAgent,
+        place: Reserve,
+        models: list[Model],
+        clocks: UnitClocks,
+        start: Start,
+        master: str,
     ) -> None:
         self._agent = agent
         self._shell = shell = agent.shell
@@ -116,19 +123,18 @@ class HostedCopy:
         self.number = crc32(place.copy.encode())  # spreads a host's chores evenly
         self.unwatched_s = 0.0  # since its last tick
         config = agent.config
-        may_use_runner = not start.is_open and (start.beginning is None or start.beginning.may_use_runner)
         is_barred = any(map(leave.runner_obstacle, models))  # their probes may be older than that
         self.fits_runner = not is_barred and all(model.is_contained for model in models)
         self.leaves = list(map(leave.of, place.spec.units, models))
         inputs = leave.path_inputs(place.run, place.spec.units, models)
         self._grants = leave.grants(place.run, models) + inputs
         self._needs = leave.needs(place.run, models) + tuple((each,) for each in inputs)
-        self.has_images = may_use_runner and self.fits_runner
+        models, self._clocks = clocks.models, clocks.given
+        self.has_images = all(model.is_contained for model in models)
         # A runner lets no signal out, and a model that may share a process imports nothing that sends one.
         self._can_kill_itself = not self.has_images and any(model.own_process for model in models)
-        if not self.has_images:
-            models = [replace(m, is_contained=may_use_runner and leave.needs_runner(m)) for m in models]
         self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec, self.has_images)
+        self.has_snapshots &= not clocks.overrules_policy  # any would hold an image
         self._worker = shell.start_worker(self)
         self._gate = Gate(agent.turns, place, lambda message: self._worker.send(message))
         if start.held_step and not start.moving:
@@ -147,7 +153,7 @@ class HostedCopy:
         self._keeping = Keeping(place, shell, start.save_steps, start.unasked_steps)
         self._restoring = self.has_snapshots and (start.snapshot_step > 0 or bool(start.source))
         self._start = start
-        self._waits_for_link = self._is_loaded = False
+        self._waits_for_link = self._is_loaded = self._is_restored = False
         self._late_restore: LateRestore | None = None
         self._calls, self._stuck_s, self._stuck_cpu_s = 0, 0.0, 0.0
         self._answered_s = shell.now_s()
@@ -213,6 +219,7 @@ class HostedCopy:
         self._gate.send(message)
 
     def _restore(self, create: Create | None, snapshot: Path | None) -> None:
+        self._is_restored = bool(snapshot)
         if create:
             self._gate.send(replace(create, is_bare=bool(snapshot)))
         if not snapshot and self._start.second_chance:
@@ -355,9 +362,9 @@ class HostedCopy:
             if self._unheard:
                 self._drop_warnings(message)
             if type(message) is Attached:
-                message.grants, message.needs = self._grants, self._needs
+                message.grants, message.needs, message.clocks = self._grants, self._needs, self._clocks
             elif type(message) is Reading:
-                message.needs = self._needs
+                message.needs, message.clocks = self._needs, self._clocks
             if type(message) is Outputs:
                 self._is_pure = message.is_pure
                 self._note_steps(message.first_step, message.count, message.cpu_s)
@@ -378,7 +385,7 @@ class HostedCopy:
             elif type(message) is Kept:
                 self._keeping.note_written(message)
             elif type(message) is Opened:
-                self._lose("open", f"the group starts again without images, as {message.reason}")
+                self._leave_runner(message)
                 return
             elif type(message) is Initialised:
                 self._initialising_s, self._unreported_cpu_s = message.cpu_s, 0.0
@@ -444,11 +451,16 @@ class HostedCopy:
         else:
             self._lose("crashed", f"the worker exited with status {exit_code}")
 
-    def _lose(self, cause: LossCause, detail: str) -> None:
+    def _leave_runner(self, opened: Opened) -> None:
+        where = "in a runner" if self._is_restored or opened.is_of_the_watch else "without images"
+        self._lose("open", f"the group starts again {where}, as {opened.reason}", opened.is_of_the_watch)
+
+    def _lose(self, cause: LossCause, detail: str, is_of_the_watch: bool = False) -> None:
         unit, step, calls = self._worker.progress()
         if not calls and cause == "crashed":
             cause = "unknown"  # it had not even loaded a model
         lost = Lost(self.place.copy, cause, unit, step, self._record_failure(step, detail))
+        lost.is_restored, lost.is_of_the_watch = self._is_restored, is_of_the_watch
         if self.snapshotting.writing and cause in ("crashed", "hung"):
             lost.cause = "saving"
         elif cause == "killed":

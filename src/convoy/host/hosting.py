@@ -15,6 +15,7 @@ from convoy.host.models.library import Library
 from convoy.host.owner.config import HostConfig, chosen
 from convoy.host.snapshots.deposits import Deposits
 from convoy.host.snapshots.schedule import series_of
+from convoy.host.unit_clocks import UnitClocks
 from convoy.host.workers.start_parts import StartParts
 from convoy.scenario.model.plan import GroupSpec
 from convoy.wire.messages import seat_times
@@ -22,6 +23,7 @@ from convoy.wire.messages.stepping import (
     Attach,
     Declined,
     Detach,
+    Failed,
     Lost,
     Release,
     Reserve,
@@ -219,7 +221,11 @@ class Hosting:
             self.shell.send(broker, Declined(place.copy, reason or "the run has a newer master"))
             return
         models = [self.library.model(unit.model, unit.sha256, place.customer) for unit in place.spec.units]
-        hosted = self.copies[place.copy] = HostedCopy(self, place, models, start, broker)
+        if (clocks := UnitClocks(place.spec, models, start)).lacking_unit is not None:
+            self.seats.free(place)
+            self.shell.send(broker, Failed(place.copy, clocks.lacking_unit, 0, "clock", "", 0))
+            return
+        hosted = self.copies[place.copy] = HostedCopy(self, place, models, clocks, start, broker)
         self._by_run.setdefault(place.run, []).append(hosted)
         self.places.started.add(place)
         self.places.starts.note_started(place)

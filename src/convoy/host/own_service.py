@@ -62,7 +62,7 @@ class OwnService(Service):
             credentials=folder / "kept", models=folder / "models", vault=str(folder / "data" / "vault"),
             brokers=settings["brokers"], proxy=settings["proxy"],
             ca_file=settings["ca_file"] and Path(settings["ca_file"]), models_in_vault=False,
-            defaults=Policy(customers=(person.identity.company,), parameters=("*",)),
+            defaults=Policy(customers=(person.identity.company,), parameters=("*",), clock="run"),
         )  # fmt: skip
         for each in config.data, config.credentials, config.models:
             each.mkdir()

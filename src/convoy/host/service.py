@@ -205,8 +205,8 @@ class Service:
 
         self._tasks.start(store())
 
-    def keep(self, name: StateName, file: Path) -> None:
-        self._snapshots.keep(name, file)
+    def keep(self, name: StateName, file: Path, models: set[str]) -> None:
+        self._snapshots.keep(name, file, models)
 
     def transfer_s(self, size_bytes: int) -> float:
         return self._snapshots.transfer_s(size_bytes)

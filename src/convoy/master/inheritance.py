@@ -22,7 +22,8 @@ def disputes(inherited: Inherited, copy: Copy, mishap: Mishap) -> bool:
     """Whether a model has not given an inherited row, which nothing else speaks for."""
     is_first = max(copy.slot.marks.given.values(), default=-1) < mishap.step <= inherited.step
     # A second instance may just lack a licence.
-    has_failed = mishap.event is Event.TROUBLE and copy.role is Role.WORKING and mishap.kind != "disk_full"
+    has_failed = mishap.event is Event.TROUBLE and copy.role is Role.WORKING
+    has_failed &= mishap.kind not in ("disk_full", "clock")
     is_sound = not (copy.from_snapshot or copy.moved) and mishap.unit >= 0 and inherited.step > 0
     return is_first and is_sound and (has_failed or mishap.event is Event.DIFFERED)
 

@@ -14,7 +14,7 @@ from convoy.master.copies.feeder import Differs, Feeder, RowsWanted
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.seconds import Seconds
 from convoy.master.copies.supervisor import CopySupervisor
-from convoy.master.copies.table import Role
+from convoy.master.copies.table import Event, Role
 from convoy.master.dataflow import Dataflow
 from convoy.master.exact.marks import Stage
 from convoy.master.exact.run import ExactRun, Failure, Inconsistent
@@ -363,9 +363,12 @@ class Run:
         if self._end_index is not None or copy.role is Role.RETIRED:
             return
         if type(message) is Lost and message.cause == "open":
-            copy.slot.history.is_open = True
+            copy.slot.is_unwatched |= message.is_of_the_watch
+            if self.opening and not message.is_of_the_watch:
+                copy.slot.note_open(copy, message.unit)
         elif type(message) is Reading and self.opening:
             copy.slot.needs = message.needs
+            copy.slot.note_clocks(message.clocks)
         elif type(message) is Kept:
             self.roster.keeps.note(copy, message)
             return
@@ -426,7 +429,7 @@ class Run:
     def _take_outputs(self, copy: Copy, outputs: Outputs) -> None:
         marks, saver = copy.slot.marks, self._saver
         repeated = outputs.first_step <= marks.real
-        if not outputs.is_pure and self._note_impure(copy):
+        if not outputs.is_pure and self._note_impure(copy, outputs.first_step + outputs.count - 1):
             return
         try:
             self._feeder.take(copy, outputs)
@@ -451,15 +454,15 @@ class Run:
         if (marks.real if copy.slot.is_alone else marks.agreed) >= saver.awaited_step:
             self._write(saver.due)
 
-    def _note_impure(self, copy: Copy) -> bool:
-        """True if that has ended the copy."""
+    def _note_impure(self, copy: Copy, step: int) -> bool:
+        """It is so by that step. True if that has ended the copy."""
         copy.is_pure = False
         if not copy.from_snapshot:
             if not copy.slot.is_impure:
                 copy.slot.is_impure = True
                 self._supervisor.note_change()
         elif copy.is_twin or copy.role in (Role.WORKING, Role.MOVING):
-            self._blame.note_mishap(copy, mishaps.IMPURE)
+            self._blame.note_mishap(copy, mishaps.Mishap(Event.IMPURE, step=step))
         return copy.role is Role.RETIRED
 
     def _note_difference(self, copy: Copy, error: Differs) -> None:
@@ -471,13 +474,15 @@ class Run:
         slot, stage = copy.slot, copy.slot.marks.stage
         if copy.role is Role.WORKING and slot.needs is None:
             slot.needs = attached.needs
+        if copy.role is Role.WORKING:  # a run of 0.7.0 has none on record
+            slot.note_clocks(attached.clocks | slot.clocks)
         copy.restored_step, copy.from_image = attached.restored_step, attached.from_image
         copy.trail = went_on(attached.trail, attached.restored_step, copy.host.name)
         copy.is_pure, copy.apart_s = attached.is_pure, self.roster.apart_s(copy)
         if not self._feeder.fits_log(copy, attached) or (copy.is_twin and not copy.restored_step):
             self._supervisor.drop(copy)
             return
-        if not attached.is_pure and self._note_impure(copy):
+        if not attached.is_pure and self._note_impure(copy, attached.step):
             return
         try:
             self._feeder.begin_turn(copy, attached)

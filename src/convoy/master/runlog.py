@@ -154,6 +154,7 @@ class PlacesRecord(Struct):
     notes: list[str] = []  # those of its status that hold for good
     contradictions: list[Contradiction] = []
     inherited: Inherited | None = None
+    clocks: dict[int, dict[str, bool]] = {}  # by group: see `Slot.clocks`
 
     def paused_s(self, unix_s: float) -> float:
         """In all, since the run's start."""

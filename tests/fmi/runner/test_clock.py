@@ -59,6 +59,26 @@ def test_the_uptime_and_a_written_files_time_are_the_runs_too(model, contained):
     assert take(contained(model(TOP, step=step)), [0, 1]) == [DATE, UPTIME_S]
 
 
+@pytest.mark.parametrize(
+    "change",
+    [
+        'write(fd, "a", 1)',
+        "ftruncate(fd, 9)",
+        'close(creat("x", 0600))',
+        'fputc(1, fopen("x", "a")), fflush(0)',
+    ],
+)
+def test_a_files_time_is_its_units_clock_at_the_last_change(model, contained, tmp_path, change):  # bug 5055
+    step = f"""if (u) {{ {change}; }} else close(open("x", O_WRONLY | O_CREAT, 0600));
+        stat("x", &f); y = f.st_mtime - {DATE} + 1e-9 * f.st_mtim.tv_nsec;"""
+    built = model(f"{TOP} int fd;", start='fd = creat("x", 0600);', step=step)
+    group = contained(built)
+    assert take(group, [0, 0, 1, 0, 1, 0]) == pytest.approx([STEP_S * k for k in (0, 0, 2, 2, 4, 4)])
+    group.save(tmp_path / "image")
+    (restored := contained(built)).restore(tmp_path / "image")
+    assert take(restored, [0, 1]) == pytest.approx([4 * STEP_S, 7 * STEP_S])
+
+
 def test_a_model_that_spins_until_the_clock_has_moved_ends(model, contained):
     step = "for (long then = time(0); time(0) < then + 2;) y++;"
     assert take(contained(model(TOP, step=step)), [0]) == [2 / TICK_S - 2]

@@ -14,6 +14,7 @@ from vault.test_snapshots import config, s3  # noqa: F401
 
 from convoy.host.base.io_interface import StateName
 from convoy.host.commands.usage import kept_states
+from convoy.host.owner.config import Policy
 from convoy.host.snapshots import kept
 from convoy.host.snapshots.kept import KeptStates
 from convoy.host.snapshots.open_vault import Storage
@@ -23,10 +24,10 @@ from convoy.vault.series import Series
 NAME = StateName("korvath", "b1-1.1000001", 500, True)
 
 
-async def keep(settings, name, data):
+async def keep(settings, name, data, model="m"):
     (file := settings.models / "out").write_bytes(data)
     (snapshots := Snapshots(settings)).keep(
-        name, file.rename(file.with_name(f"out-{name.step}-{name.customer}"))
+        name, file.rename(file.with_name(f"out-{name.step}-{name.customer}")), {model}
     )
     await snapshots.idle()
 
@@ -55,6 +56,22 @@ def test_only_the_same_customer_gets_a_state(config):  # noqa: F811
         assert asyncio.run(fetch(config, other)) is None
     ((usage),) = kept_states(config)
     assert (usage.customer, usage.states) == ("korvath", 1) and 3e6 < usage.size_bytes < 3.1e6
+
+
+@pytest.mark.parametrize("by_default", [False, True])
+def test_images_false_deletes_this_hosts_states_of_the_model(config, by_default):  # noqa: F811
+    """Bug 5061."""
+    names = [NAME._replace(step=step) for step in (1, 2, 3)]
+    asyncio.run(keep(config, names[0], b"state", "secret"))
+    asyncio.run(keep(config, names[1], b"state", "other"))
+    asyncio.run(keep(replace(config, name="another"), names[2], b"state", "secret"))
+    if by_default:
+        config.defaults, config.policy = Policy(images=False), {"other": Policy(images=True)}
+    else:
+        config.policy = {"secret": Policy(images=False)}
+    sweep(config)
+    assert sum(each.states for each in kept_states(config)) == 2
+    assert [asyncio.run(fetch(config, name)) for name in names[:2]] == [None, b"state"]
 
 
 def test_a_fetch_waits_for_an_upload_that_is_announced(config, monkeypatch):  # noqa: F811
@@ -93,7 +110,7 @@ def test_it_waits_only_while_the_uploading_host_lives(tmp_path, monkeypatch, die
 
     async def story():
         (file := tmp_path / "state").write_bytes(b"state")
-        host.keep(NAME, file)
+        host.keep(NAME, file, {"m"})
         await has_announced.wait()
         waiting[0] = asyncio.ensure_future(fetch(settings, NAME, 60.0))
         return await waiting[0]
@@ -115,7 +132,7 @@ def test_states_do_not_pile_up_on_the_disk(tmp_path, monkeypatch):
         snapshots = Snapshots(settings)
         for step in range(5):
             (file := tmp_path / f"state-{step}").write_bytes(bytes(1000))
-            snapshots.keep(NAME._replace(step=step), file)
+            snapshots.keep(NAME._replace(step=step), file, {"m"})
         await snapshots.idle()
 
     monkeypatch.setattr("convoy.host.snapshots.store._MOST_KEEPING_BYTES", 2500)

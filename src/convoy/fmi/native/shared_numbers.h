@@ -19,6 +19,8 @@
     X(VARIABLE_READ, 1) X(VARIABLE_UNREAD, 2) X(VARIABLE_LEFT_OUT, 3)                                                    \
     /* Where a mailbox lies in its progress file, and its size; see mailbox.h. */                                        \
     X(MAILBOX_OFFSET, 4096) X(MAILBOX_BYTES, 32 << 10)                                                                   \
+    /* On disk, a runner's file has this time plus its unit's clock since row 0. True times are later; see runner/clock.c. */ \
+    X(FIRST_STAMP_S, 1) X(LAST_STAMP_S, 946684799)                                                                       \
     /* An instance that meets one of TROUBLE_ERRORS ends by a signal, which counts from this one in their order. */      \
     X(FIRST_TROUBLE_SIGNAL, 48)
 

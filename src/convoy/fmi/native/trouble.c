@@ -21,6 +21,7 @@
 #include <sys/sysinfo.h>
 #include <sys/uio.h>
 
+#include "../runner/clock.h"
 #include "full_disks.h"
 #include "own_call.h"
 
@@ -154,6 +155,18 @@ static long finish_copy(long result, long number, long argument[]) {
     }
     return result;
 }
+
+/* The file that a successful call may have changed, or -1. */
+static int changed_fd(long result, long number, const long argument[]) {
+    switch (number) {
+    case SYS_write: case SYS_pwrite64: case SYS_writev: case SYS_ftruncate: case SYS_sendfile: return argument[0];
+    case SYS_copy_file_range: return argument[2];
+    case SYS_openat: return argument[2] & (O_CREAT | O_TRUNC) ? result : -1;
+    case SYS_open: return argument[1] & (O_CREAT | O_TRUNC) ? result : -1;
+    case SYS_creat: return result;
+    }
+    return -1;
+}
 #else
 static long make_call(long number, const long argument[]) {
     disks_check_before(number, argument);
@@ -180,6 +193,9 @@ long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
 #endif
     }
     if (result < 0) judge(result, number, argument);
+#ifdef RUNNER
+    else clock_stamp(changed_fd(result, number, argument));
+#endif
     return result;
 }
 

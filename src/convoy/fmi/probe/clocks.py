@@ -6,6 +6,7 @@ from pathlib import Path
 
 from convoy.fmi.package import elf
 from convoy.fmi.package.model import Model
+from convoy.fmi.sandbox.confinement import in_policy
 from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.fmi.sandbox.sharing import SYSTEM_LIBRARIES
 
@@ -27,6 +28,13 @@ def may_be_read(model: Model) -> bool:
     if any(_CLOCKS.fullmatch(name) or _OTHER_CODE.fullmatch(name) for name in imports):
         return True
     return elf.code_has(content, _RDTSC) or not all(map(SYSTEM_LIBRARIES.fullmatch, elf.needed(content)))
+
+
+def choice_advice(name: str) -> str:
+    return (
+        "it gives other outputs on the run's clock, which follows simulated time, than on its host's. "
+        f'Add `images = false` for the host\'s clock, or `clock = "run"`, {in_policy(name)}'
+    )
 
 
 def await_next_second() -> None:

@@ -48,6 +48,7 @@ class Probe(Struct, frozen=True):
     purity_problem: str | None = "it is open"
     differing: tuple[str, ...] = ()  # the outputs that do not repeat themselves, if all the others do
     fails_at_once: bool = False  # with its default parameters, it completed no step
+    needs_clock_choice: bool = False  # it repeats itself on either clock, but with other outputs
 
 
 class Restore(Struct, frozen=True):
@@ -260,6 +261,8 @@ class _Trials:
             return verdict
         if not verdict.repeatable:
             verdict = replace(verdict, repeatable=True, restore_problem="its outputs depend on its clock")
+        elif not problem and _difference(first, saving):
+            verdict = replace(verdict, needs_clock_choice=self._differs_by_its_clock(model, first))
         self._contained = None if problem else model
         verdict = replace(verdict, purity_problem=impurity or problem or saving.purity_problem)
         scouts_problem = verdict.scouts_problem if problem else saving.scouts_off
@@ -271,6 +274,13 @@ class _Trials:
         if expected and not ((problem := _difference(expected, saving)) and model.may_read_clock):
             return saving, problem
         return saving, saving.problem or _difference(saving, *self._run(model, Pass(steps)))
+
+    def _differs_by_its_clock(self, model: Model, first: Outcome) -> bool:
+        """Not if it only takes a seed from the time. So the runner's date lies between two lives outside."""
+        clocks.await_next_second()
+        self._date, one = int(time.time()), Pass(max(first.rows))
+        (inside,), (outside,) = self._run(model, one), self.run(one)
+        return bool(_difference(first, inside)) and not _difference(first, outside)
 
     def lasting(self, first: dict[str, int], second: dict[str, int]) -> dict[str, int]:
         """Of two lives' outputs, those that every probe would find, on any day. They go into its platform."""

@@ -73,8 +73,3 @@ def runner_obstacle(model: Model) -> str | None:
         # It may write there only as it is terminated, when it is too late to start it again.
         return "its policy has `shared_paths`"
     return None
-
-
-def needs_runner(model: Model) -> bool:
-    """Whether it keeps its runner beside an open unit, as it has the run's clock only there."""
-    return model.is_contained and model.may_read_clock and not runner_obstacle(model)

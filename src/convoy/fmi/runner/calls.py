@@ -50,6 +50,10 @@ class Uncontained(ConvoyError):
     """An instance was about to do what no image could hold. It names files, so is for the model's owner."""
 
 
+class Unwatchable(Uncontained):
+    """A runner whose purity is not watched might have gone on. See purity.py."""
+
+
 def is_allowed(name: str, *arguments: int) -> bool:
     if name in ALLOWED_IF:
         index, bits, values = ALLOWED_IF[name]

@@ -8,7 +8,9 @@
 #include "clock.h"
 
 #include <errno.h>
+#include <sys/param.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/sysinfo.h>
 #include <sys/time.h>
 #include <sys/times.h>
@@ -123,6 +125,17 @@ bool clock_answer(long number, long a, long b, long c, long *result) {
     case SYS_clock_nanosleep: return *result = sleep_on(a, b & TIMER_ABSTIME, (void *)c), true;
     }
     return false;
+}
+
+/* Only a change gives a file a true time, later than any stamp and than a pristine file's. The guard adds the run's date. */
+void clock_stamp(int fd) {
+    struct stat file;
+    if (!date_s || fd <= STDERR_FILENO || fd >= CONTROL_FD) return;
+    if (kernel_call(SYS_fstat, fd, (long)&file, 0, 0, 0, OWN_CALL_MARK)) return;
+    if (!S_ISREG(file.st_mode) || file.st_mtime <= LAST_STAMP_S + 1) return;
+    Nanoseconds stamp = MIN((Nanoseconds)FIRST_STAMP_S * NS_PER_S + elapsed(), (Nanoseconds)LAST_STAMP_S * NS_PER_S);
+    struct timespec times[] = {{.tv_nsec = UTIME_OMIT}, as_timespec(stamp)};
+    kernel_call(SYS_utimensat, fd, 0, (long)times, 0, 0, OWN_CALL_MARK);
 }
 
 /* The counter runs at 1 GHz, on core 0. */

@@ -22,7 +22,7 @@ import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
-from convoy.fmi._native import THROUGH_LIBC
+from convoy.fmi._native import FIRST_STAMP_S, LAST_STAMP_S, THROUGH_LIBC
 from convoy.fmi.package.checksums import MODIFIED_NS
 from convoy.fmi.runner import bpf, faults, purity, script
 from convoy.fmi.runner.calls import ALLOWED, ALLOWED_IF, is_allowed, name_of
@@ -428,8 +428,9 @@ class Guard:
         modified_ns = 0 if self._is_blank else self.purity.told_time_ns(name, found.st_mtime_ns)
         if f"{name}/".startswith(self._folder):
             inode = self.numbers.of(found.st_ino)
-            if self.date and modified_ns not in (0, MODIFIED_NS):  # what it has written bears the run's date
-                modified_ns = self.date * 10**9
+            if self.date and modified_ns not in (0, MODIFIED_NS):  # it has written it; see clock.c
+                is_stamped = modified_ns <= LAST_STAMP_S * 10**9
+                modified_ns = self.date * 10**9 + (modified_ns - FIRST_STAMP_S * 10**9) * is_stamped
         else:
             inode = xxhash.xxh3_64_intdigest(os.fsencode(name))
         owner, times = (found.st_uid, found.st_gid), divmod(modified_ns, 10**9) * 3

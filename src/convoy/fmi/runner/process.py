@@ -10,6 +10,7 @@ from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 
 from convoy.fmi.runner import faults, guard, owner, purity, script
+from convoy.fmi.runner.calls import Unwatchable
 from convoy.fmi.runner.channel import WORD, Channel
 from convoy.fmi.sandbox import python_models
 from convoy.fmi.sandbox.isolate import OWN_FOLDERS
@@ -150,7 +151,7 @@ class Runner(Channel):
 
     def _ending(self, exit_code: int) -> Exception:
         if self._is_watched and exit_code == -signal.SIGSEGV:  # if that is its own fault, it shows again
-            return guard.Uncontained("it meets a trap while it blocks SIGSEGV, or crashes")
+            return Unwatchable("it meets a trap while it blocks SIGSEGV, or crashes")
         return super()._ending(exit_code)
 
     def close(self) -> None:

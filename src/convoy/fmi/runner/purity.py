@@ -22,7 +22,7 @@ import xxhash
 from convoy.fmi.package import checksums, elf
 from convoy.fmi.package.model import Model, Stock
 from convoy.fmi.runner import bpf, continuity, script, variables
-from convoy.fmi.runner.calls import ALLOWED, ALLOWED_IF, Uncontained
+from convoy.fmi.runner.calls import ALLOWED, ALLOWED_IF, Unwatchable
 from convoy.fmi.sandbox.isolate import HOME_TEMPLATE
 
 THREAD_ID = 1 << 22  # as libc has it in every watched runner. No true one is so high
@@ -163,7 +163,7 @@ class Purity:
         self._is_models = is_models
         self._is_loader = not is_models or callers_address >> 32 == script.INTERPRETER_AT >> 32
         if is_models and name in _TELLING and first_argument % (1 << 32) in (THREAD_ID, _THREADS_CLOCK):
-            raise Uncontained("it names its thread by libc's number for it")
+            raise Unwatchable("it names its thread by libc's number for it")
         if is_models and not self.problem and not _HARMLESS.fullmatch(name):
             self.fall("it uses cpuid, or crashes" if name == "tuxcall" else f"it calls {name}")
 
@@ -171,7 +171,7 @@ class Purity:
         if not self._is_loader:
             self.fall(f"it looks at {path}")
         elif self._was_watched and os.path.isfile(path) and not _FOR_THE_LOADER.fullmatch(Path(path).name):
-            raise Uncontained(f"it loads {path}")  # which may read variables
+            raise Unwatchable(f"it loads {path}")  # which may read variables
 
     def note_own_file(self, path: str, folder: str) -> None:
         """Another program may have removed or changed it, as one that clears away old files does."""

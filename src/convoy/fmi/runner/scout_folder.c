@@ -105,7 +105,8 @@ static bool list(const char *name, time_t now) {
     if (!file || (found.st_mode & 0600) != 0600) return false;
     strcpy(file->name, name);
     if ((file->is_on_disk = S_ISREG(found.st_mode))) {
-        if (found.st_mtime + SETTLED_S >= now) leave_disk(file, found.st_size);
+        time_t changed = found.st_mtime <= LAST_STAMP_S ? found.st_ctime : found.st_mtime; /* see clock_stamp */
+        if (changed + SETTLED_S >= now) leave_disk(file, found.st_size);
         return true;
     }
     char entries[2048] __attribute__((aligned(8))), inner[NAME_BYTES];

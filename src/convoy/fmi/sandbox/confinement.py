@@ -91,13 +91,13 @@ def require(model: Model) -> None:
         raise Refused(
             f"{model.name} needs namespaces to keep its runs apart, as {model.own_process}, and this machine "
             f"refuses them ({refusal}). Allow user namespaces; see docs/fmus.md. Or, if it uses no fixed "
-            f"path, port or key, add `unconfined = true` {_in_policy(model.name)}, or set {UNCONFINED}=1"
+            f"path, port or key, add `unconfined = true` {in_policy(model.name)}, or set {UNCONFINED}=1"
         )
 
 
 def missed_server_advice(name: str, doing: str) -> str:
     return (
-        f"{doing}. List each server that it needs, as for its licence, {_in_policy(name)}: "
+        f"{doing}. List each server that it needs, as for its licence, {in_policy(name)}: "
         'as `forward = ["HOST:PORT"]`, or a socket file in `shared_paths`. '
         'If it starts a server of its own, add `network = "own"` there. '
         'For this machine\'s network, add `network = "host"`'
@@ -107,11 +107,11 @@ def missed_server_advice(name: str, doing: str) -> str:
 def meeting_advice(name: str, deed: str) -> str:
     return (
         f"its instances on one machine could notice each other, as {deed}. Add `host_seats = 1` "
-        f"{_in_policy(name)}. If that cannot change its results, any larger number will do"
+        f"{in_policy(name)}. If that cannot change its results, any larger number will do"
     )
 
 
-def _in_policy(name: str) -> str:
+def in_policy(name: str) -> str:
     return f"under [policy.{json.dumps(name, ensure_ascii=False)}] in host.toml"
 
 

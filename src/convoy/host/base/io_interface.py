@@ -117,7 +117,7 @@ class Shell(Protocol):
         self, run: str, group: int, step: int, file: Path, origin: Path | None, done: Transferred
     ) -> None: ...
 
-    def keep(self, name: StateName, file: Path) -> None:
+    def keep(self, name: StateName, file: Path, models: set[str]) -> None:
         """Sends it to the vault, and deletes the file."""
 
     def fetch_kept(self, name: StateName, patience_s: float, to: Path, done: Transferred) -> None: ...

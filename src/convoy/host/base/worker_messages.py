@@ -101,9 +101,10 @@ class WarningText(Message):
 
 
 class Opened(Message):
-    """A model was about to reach outside its runner, which has been ended."""
+    """A runner could not go on, and has been ended."""
 
     reason: str
+    is_of_the_watch: bool = False  # as in Lost
 
 
 ToWorker = Create | Restore | Exchange | Attach | Inputs | Guess | Save | Hold | Attend

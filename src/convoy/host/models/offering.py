@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from msgspec import structs
 
 from convoy.errors import Refused
+from convoy.fmi.probe import clocks
 from convoy.fmi.sandbox import confinement
 from convoy.host.models.unpacked import Prepared
 from convoy.host.owner.config import HostConfig, Rules, chosen, least
@@ -39,6 +40,8 @@ def offer_of(
     """Raises Refused if the rules' patterns are past a limit, or they lack a line that the model needs."""
     if prepared.meeting and not (rules.host_seats or rules.seats == 1):
         raise Refused(confinement.meeting_advice(name, prepared.meeting))
+    if current and prepared.needs_clock_choice and not config.policy_of(name).clock:
+        raise Refused(clocks.choice_advice(name))
     model = prepared.model
     is_vouched_for = chosen(config.exact_state, name) and prepared.restores
     scouts_problem = prepared.scouts_problem or (REACHES_OUT if model.access.reaches_out else None)

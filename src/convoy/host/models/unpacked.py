@@ -46,6 +46,7 @@ class Prepared(Struct):
     differing: tuple[str, ...] = ()  # it is `repeatable` if none of these outputs is published
     address_limit: int = resource.RLIM_INFINITY  # of its probe. No runner starts under `ulimit -v`
     meeting: str | None = None  # how its instances could notice each other
+    needs_clock_choice: bool = False
 
 
 class Order(Struct):

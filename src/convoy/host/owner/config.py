@@ -9,7 +9,7 @@ from contextlib import suppress
 from functools import cached_property, lru_cache
 from ipaddress import IPv4Network, IPv6Network
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import psutil
 from msgspec import Meta, Struct, field, structs
@@ -77,6 +77,7 @@ class Policy(Struct, frozen=True):
     network: Network | None = None
     unconfined: bool | None = None  # it runs without namespaces where the machine refuses them
     images: bool | None = None  # false keeps a contained model out of runners; see docs/snapshots.md
+    clock: Literal["run"] | None = None  # for a model whose probe gives other outputs on that clock
     date_days: Annotated[int, Meta(ge=0, le=1_000_000)] | None = None  # how old a date a rerun may inherit
     warnings: bool | None = None  # false: they stay on this host, and two copies need not agree in them
     compute_once: bool | None = None  # of 0.6.0. It is ignored, with a note

@@ -18,7 +18,7 @@ class Keeping:
     def note_written(self, kept: Kept) -> None:
         """The upload outlives the copy, since a run may end at that very step."""
         name = StateName(self._place.customer, kept.copy, kept.step, kept.step not in self._unasked)
-        self._shell.keep(name, self.files.pop(kept.step))
+        self._shell.keep(name, self.files.pop(kept.step), {unit.model for unit in self._place.spec.units})
         self.told.append(kept)
 
     def close(self) -> None:

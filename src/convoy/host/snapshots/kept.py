@@ -2,7 +2,8 @@
 
 Each is a series of one version, whose name begins with its customer's. No other customer's run can name it.
 States go once they are older than `kept_days`. Beyond a customer's `kept_bytes` the oldest go sooner, and
-first those that nobody asked for, which last a day at most.
+first those that nobody asked for, which last a day at most. Marks beside a state name its host and models, so
+that `images = false` finds it.
 """
 
 import asyncio
@@ -85,6 +86,25 @@ class KeptStates:
         self._every_s = min(_SWEEP_EVERY_S, max(config.kept_days * DAY_S / 2, _LEAST_GAP_S))
         self._every_s = self._every_s if config.kept_days else _SWEEP_EVERY_S
         self._rested_s = self._due_s = time.monotonic() + _LEAST_GAP_S  # its owner may have lowered a limit
+        self._mark_start = f"of-{series_name(config.name)}-"
+        self._swept_under = self._bars()
+
+    def _mark(self, model: str) -> str:
+        return self._mark_start + series_name(model)
+
+    def _bars(self) -> dict[str | None, bool | None]:
+        """What the policy says of `images`: by model, and under None for all others."""
+        said = ((model, own.images) for model, own in self._config.policy.items() if own.images is not None)
+        return {None: self._config.defaults.images, **dict(said)}
+
+    def _barred(self, states: list[_State]) -> list[_State]:
+        """This host's, of the models that may have no images."""
+        allows = {model and self._mark(model): images is not False for model, images in self._bars().items()}
+
+        def is_barred(mark: str) -> bool:
+            return mark.startswith(self._mark_start) and not allows.get(mark, allows[None])
+
+        return [each for each in states if any(is_barred(key.rpartition("/")[2]) for key in each.keys)]
 
     def _series(self, name: StateName, share: Share | None = None) -> Series:
         return Series(share or self._storage.vault, KIND, _folder(name), self._storage.signer, borrows=False)
@@ -100,8 +120,14 @@ class KeptStates:
             with suppress(VaultDown):
                 await self.announce(name)
 
-    async def store(self, name: StateName, file: Path, share: Share) -> None:
+    async def store(self, name: StateName, file: Path, models: set[str], share: Share) -> None:
+        async def mark() -> None:
+            for model in sorted(models):
+                await self._storage.vault.put(f"{KIND}/{_folder(name)}/{self._mark(model)}", b"")
+
+        await mark()
         await self._series(name).write(name.step, file, share)
+        await mark()  # a sweep may have taken them meanwhile
         self._due_s = min(self._due_s, self._rested_s)
 
     async def fetch(self, name: StateName, patience_s: float, to: Path) -> int | None:
@@ -125,7 +151,8 @@ class KeptStates:
 
     def take_due_sweep(self) -> bool:
         """Whether to call `sweep` now."""
-        if is_due := time.monotonic() >= self._due_s:
+        if is_due := time.monotonic() >= self._due_s or self._bars() != self._swept_under:
+            self._swept_under = self._bars()
             self._rested_s = self._due_s = time.monotonic() + self._every_s
         return is_due
 
@@ -152,8 +179,9 @@ class KeptStates:
         return max([at_least_s, *(each.modified_s for each in marks)])
 
     def _surplus(self, states: list[_State], now_s: float) -> list[_State]:
-        room_bytes, most_s, found = self._config.kept_bytes, self._config.kept_days * DAY_S, []
-        for each in sorted(states, reverse=True):
+        room_bytes, most_s = self._config.kept_bytes, self._config.kept_days * DAY_S
+        found = self._barred(states)
+        for each in sorted((each for each in states if each not in found), reverse=True):
             is_young = now_s - each.modified_s < (most_s if each.is_asked_for else min(most_s, _UNASKED_S))
             if is_young and each.size_bytes <= room_bytes:
                 room_bytes -= each.size_bytes

@@ -169,7 +169,7 @@ class Snapshots:
         finally:
             discard(file)
 
-    def keep(self, name: StateName, file: Path) -> None:
+    def keep(self, name: StateName, file: Path, models: set[str]) -> None:
         """Uploads a state for later runs, unless too many wait on the disk for that. It deletes `file`."""
 
         async def upload() -> None:
@@ -182,7 +182,7 @@ class Snapshots:
             announcing = self._start(self._kept.keep_announcing(name))
             try:
                 async with slots:
-                    await self._kept.store(name, file, share)
+                    await self._kept.store(name, file, models, share)
             finally:
                 announcing.cancel()
 

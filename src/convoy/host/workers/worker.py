@@ -24,8 +24,8 @@ from convoy.fmi.run.group import Group
 from convoy.fmi.run.scouts import thread_ids
 from convoy.fmi.run.split_group import SplitGroup
 from convoy.fmi.run.unit_process import UnitProcesses
+from convoy.fmi.runner.calls import Uncontained, Unwatchable
 from convoy.fmi.runner.channel import Died
-from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.sandbox import confinement, full_disks, host_libraries, trouble
 from convoy.host._native import relay
 from convoy.host.base.worker_messages import (
@@ -97,7 +97,7 @@ def run(
         return died.exit_code
     except Uncontained as reason:
         with suppress(ConnectionError):
-            agent.sendall(frame(Opened(printable(str(reason)))))
+            agent.sendall(frame(Opened(printable(str(reason)), isinstance(reason, Unwatchable))))
             while agent.recv(_READ_BYTES):
                 pass
     except (checksums.Damaged, OSError) as error:

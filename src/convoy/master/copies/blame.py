@@ -51,6 +51,7 @@ class Blame:
         self._other_cause = failure.other_cause(job)
         self._reports: dict[Failure, Mishap] = {}  # the failures that another copy has yet to confirm
         self._elders: dict[tuple[Slot, int], set[str]] = {}  # the other copies at a step's first failure
+        self._openings: dict[Failure, tuple[Copy, int]] = {}  # and the unit; a stop may yet come before them
         self._rewinds: Counter[Stage] = Counter()
         for each in differences.condemning():
             self._condemn(each)
@@ -76,6 +77,9 @@ class Blame:
             if not suspicion.excused:
                 self._supervisor.distrust_snapshots(slot)
             slot.history.suspicion = None
+        barrier_step = slot.history.barrier_step
+        if barrier_step is not None and not copy.from_snapshot and copy.stream.done >= barrier_step:
+            slot.history.barrier_step = None
         for each in self._differences.judge(slot):
             if each.verdict == "snapshot":
                 self._supervisor.distrust_snapshots(slot, each.unit)
@@ -91,6 +95,8 @@ class Blame:
         is_witness = self._note_witness(copy, mishap)
         if mishap.event is Event.TROUBLE and slot.history.suspicion:
             slot.history.suspicion.excused = True
+        if mishap.kind in failure.HOSTS_LIMITS and copy.role is Role.WORKING:
+            slot.history.crashed_by_step = mishap.step  # its earlier rows are lost too, and may hold a stop
         match ACTIONS[copy.role, mishap.event]:
             case Action.DROP:
                 supervisor.drop(copy)
@@ -106,8 +112,9 @@ class Blame:
             case Action.REPLAY:
                 self._doubt_snapshot(copy, mishap)
             case Action.FROM_0:
-                slot.history.replays = slot.history.turned_impure = True
-                supervisor.drop(copy)
+                self._replay_past(copy, mishap.step)
+            case Action.OPEN:
+                self._open(copy, mishap)
             case Action.VOTE | Action.REWIND if copy.moved:
                 self._seconds.note_unlike(copy)
             case Action.VOTE:
@@ -118,6 +125,25 @@ class Blame:
                 self._fail(slot, mishap, is_witness)
             case Action.STRIKE:
                 self._strike(copy, mishap, is_witness)
+
+    def _replay_past(self, copy: Copy, step: int) -> None:
+        slot = copy.slot
+        if copy.role is Role.SECOND:
+            slot.renew_line(copy)
+            self._roster.release(copy, spent_lines=(copy.line,))
+        else:
+            slot.history.barrier_step = max(step, slot.marks.real)
+            self._supervisor.drop(copy)
+
+    def _open(self, copy: Copy, mishap: Mishap) -> None:
+        """The run first ends before that step, as for a failure, since the unit's clock is at stake."""
+        slot, plan = copy.slot, self._exact.plan
+        if plan.endings and copy.role is Role.WORKING and slot.marks.real < mishap.step <= plan.steps:
+            self._exact.fail(opening := Failure(mishap.step, slot.marks.index, ""))
+            self._openings[opening] = copy, mishap.unit
+        else:
+            slot.note_open(copy, mishap.unit)
+        self._supervisor.drop(copy)
 
     def _doubt_snapshot(self, copy: Copy, mishap: Mishap) -> None:
         slot, history = copy.slot, copy.slot.history
@@ -193,6 +219,11 @@ class Blame:
     def doubts(self, outcome: Failure) -> bool:
         """Has another copy try the step, unless one has. Only now, as a stop might have made it moot."""
         mishap, slot = self._reports.pop(outcome, None), self._roster.slots[outcome.group]
+        if opening := self._openings.pop(outcome, None):
+            slot.note_open(*opening)
+            self._exact.retract(outcome)
+            self._supervisor.replay(slot, witnesses=lambda copy: False)
+            return True
         if mishap is None or losses.strike(slot, mishap, mishap.step):
             return False
         self._exact.retract(outcome)

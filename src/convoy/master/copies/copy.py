@@ -50,6 +50,7 @@ class Copy:
     is_worth_moving: bool = False  # by that
     may_restore: bool = False
     source: FromKept | None = None  # that it was offered
+    clocks: dict[str, bool] = field(default_factory=dict)  # likewise
     restored_step: int | None = None  # None until it has been created
     trail: Trail = ()  # likewise empty
     from_image: bool = False
@@ -130,11 +131,11 @@ class History:
     last_kind: str = ""  # of mishap
     shunned: dict[str, float] = field(default_factory=dict)  # host: until when
     crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
-    crashed_by_step: int = 0  # its worker last crashed between calls, having come so far
+    crashed_by_step: int = 0  # its worker last crashed between calls, or met a limit, having come so far
     image_failed_step: int = 0  # a copy from an image has failed there, and was given another try
     replays: bool = False  # its next copy must begin at step 0, until one has caught up
-    turned_impure: bool = False  # likewise, and no second copy from an image may stand in: it would too
-    is_open: bool = False  # it has tried to reach outside its runner, so its copies get none
+    # A restored copy could not lead at this step, so none does until a copy from step 0 has taken it.
+    barrier_step: int | None = None
     suspicion: Suspicion | None = None
     trouble: str | None = None  # why its last replay could not be done, until one has caught up
 
@@ -177,6 +178,9 @@ class Slot:
     outlook: Outlook | None = None  # the last of any working copy
     history: History = field(default_factory=History)
     needs: tuple[tuple[int, ...], ...] | None = None  # of its first working copy; see Attached
+    # By unit, as in its first copy. Only turning open changes one. See Clocks
+    clocks: dict[str, bool] = field(default_factory=dict)
+    is_unwatched: bool = False  # as in Start
     seconding: Seconding = field(default_factory=Seconding)
     ageing: Ageing = field(default_factory=Ageing)  # of its real rows
     waits: Waits = field(default_factory=Waits)  # likewise
@@ -193,6 +197,21 @@ class Slot:
     def step_cost_s(self) -> float:
         """Of its real units, or 0 until they have been timed."""
         return self.cpu_s / max(self.timed_steps, 1)
+
+    @property
+    def is_open(self) -> bool:
+        """Whether a unit is known to have its host's clock."""
+        return not all(self.clocks.values())
+
+    def note_clocks(self, clocks: dict[str, bool]) -> None:
+        self.clocks = self.clocks | {name: clocks[name] for name in self.marks.units if name in clocks}
+
+    def note_open(self, copy: Copy, unit: int) -> None:
+        """So is every unit of its build. If it is unknown, or was to have no runner, then all are."""
+        units = self.marks.group.spec.units
+        if 0 <= unit < len(units) and copy.clocks.get(units[unit].name) is not False:
+            units = tuple(each for each in units if each.sha256 == units[unit].sha256)
+        self.note_clocks({each.name: False for each in units})
 
     def trusts_twin_on(self, host: Host, step: int) -> bool:
         """A twin may confirm its own host's row only where no other host could have had its image."""

@@ -45,6 +45,7 @@ _STANDSTILLS = {
     "disk": "waits for a disk that does not answer",
 }
 _LIMITS = {"open_files": "open files", "file_size": "the size of a file", "memory": "memory"}
+HOSTS_LIMITS = (*_LIMITS, "disk_full")
 _TROUBLES = {
     "crashed": "crashed",
     "hung": "hung",
@@ -111,6 +112,11 @@ def trouble(marks: Marks, host: str, mishap: Mishap) -> str:
         sentence = (
             f"The worker of {', '.join(marks.units)} cannot go on, as {host} lacks something in "
             "`paths`, `shared_paths`, `forward` or `network` that this run began with."
+        )
+    elif mishap.kind == "clock":
+        sentence = (
+            f"{marks.units[culprit(marks, mishap)]} cannot go on, as {host} cannot give it the run's clock, "
+            "with which it began. The model is open there, or the run is older than its `date_days` allow."
         )
     else:
         deed = f"could not be started on {host}: it {_TROUBLES.get(mishap.kind, 'failed')}"

@@ -26,9 +26,6 @@ WITHDRAWN = Mishap(Event.TROUBLE, "withdrawn")
 """The copy may not reach all that the first one could. Its model might go on regardless."""
 
 
-IMPURE = Mishap(Event.IMPURE)
-
-
 def of_message(copy: Copy, message: Failed | Lost | Declined) -> Mishap:
     if isinstance(message, Declined):
         return Mishap(Event.DECLINED)
@@ -66,6 +63,10 @@ def _of_loss(copy: Copy, lost: Lost) -> Event:
         return Event.SUSPECT
     if lost.cause == "disk_full":
         return Event.TROUBLE
+    if lost.cause == "open" and lost.is_restored:
+        return Event.CUT_OFF
+    if lost.cause == "open" and not lost.is_of_the_watch:
+        return Event.OPENED
     if lost.cause == "killed" and lost.step > copy.slot.marks.real and not lost.is_from_outside:
         return Event.CRASHED  # perhaps for want of memory
     if lost.cause not in ("crashed", "hung", "unbound"):

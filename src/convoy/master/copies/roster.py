@@ -94,7 +94,10 @@ class Roster:
         if isinstance(message, Start):
             if copy in self._planned and not copy.moved:  # no record names those
                 self._held[copy] = _Held()
-            message.is_open, message.line, message.host = copy.slot.history.is_open, copy.line, copy.host.name
+            slot, message.line, message.host = copy.slot, copy.line, copy.host.name
+            # Until row 0, a unit that has not been open may still follow a new policy.
+            copy.clocks = {name: has for name, has in slot.clocks.items() if message.beginning or not has}
+            message.clocks, message.is_unwatched = copy.clocks, slot.is_unwatched
             message.needs_origin = not copy.slot.outlook or copy.slot.outlook.needs_origin
             if not (copy.is_twin or copy.moved):
                 message.save_steps, message.unasked_steps = self._job.save_steps, self._job.unasked_steps
@@ -245,9 +248,7 @@ class Roster:
     def image_step(self, slot: Slot) -> int:
         """The latest step whose image may be restored, or 0 if the group has taken none."""
         step, _ = self.input_sums.written.get(slot.marks.index, (0, 0))
-        return (
-            0 if slot.history.is_open else max(min(step, self._exact.stored_step - SNAPSHOT_MARGIN_STEPS), 0)
-        )
+        return 0 if slot.is_open else max(min(step, self._exact.stored_step - SNAPSHOT_MARGIN_STEPS), 0)
 
     def last_host(self, slot: Slot) -> Host | None:
         """Of the group's working copy, even if that is gone."""
@@ -265,7 +266,7 @@ class Roster:
         """How long after a step was first taken the copy may take it again: see `ageing`."""
         slot, group = copy.slot, copy.slot.marks.group
         has_own_clock = self._job.plan.date is not None or copy.is_pure  # older runs have no date
-        if copy.host.contains(group) and has_own_clock and not slot.history.is_open:
+        if copy.host.contains(group) and has_own_clock and not slot.is_open:
             return 0.0
         others = {each.host for each in (slot.working, slot.second) if each and each is not copy}
         first = [self.last_host(slot)] if copy.role is not Role.WORKING else []

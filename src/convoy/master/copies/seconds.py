@@ -404,7 +404,7 @@ class Seconds:
         if copy.from_snapshot and state.losses >= _TROUBLE_FROM_LOSSES:
             slot.renew_line(copy)  # its snapshot may be what is wrong
         self.replace(copy)
-        is_lasting = mishap.kind == "withdrawn"  # it lacks a path or a server
+        is_lasting = mishap.kind in ("withdrawn", "clock")  # it lacks a path, a server or a runner
         state.failed_on[copy.host, copy.host.session] += voters.TRIES if is_lasting else 1
         self._review_voters(slot)
         self._make_room(slot)

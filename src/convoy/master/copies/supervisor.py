@@ -46,6 +46,10 @@ def _is_back(copy: Copy) -> bool:
     return copy.stream.attached and copy.is_connected and copy.host.quiet_s < SUSPECT_S
 
 
+def _may_hold_the_licence(second: Copy) -> bool:
+    return second.host.quiet_s < DEAD_S and second.host.has_uncounted_licences(second.slot.marks.group)
+
+
 def _reached_step(second: Copy) -> int:
     return second.stream.done if second.stream.attached else second.stream.sent
 
@@ -109,6 +113,7 @@ class CopySupervisor:
             if place and (copy := roster.adopt_place(slot, place, Role.WORKING)):
                 copy.may_restore, slot.history.lost_at = slot.marks.group.exact_state, place.lost_at
             slot.needs, slot.is_impure = record.needs.get(index, slot.needs), index in record.impure_groups
+            slot.clocks = record.clocks.get(index, slot.clocks)
             if (place := record.seconds.get(index)) and (
                 copy := roster.adopt_place(slot, place, Role.SECOND)
             ):
@@ -143,13 +148,14 @@ class CopySupervisor:
         seconds = {c.slot.marks.index: Place(c.name, c.host.name, None) for c in started if not c.moved}
         lines = {slot.marks.index: (slot.working_line, slot.second_line) for slot in slots}
         needs = {slot.marks.index: slot.needs for slot in slots if slot.needs is not None}
-        now = seconds, lines, needs
+        clocks = {slot.marks.index: slot.clocks for slot in slots if slot.clocks}
+        now = seconds, lines, needs, clocks
         terms = [(_leading_trail(slot), _is_provisional(slot)) for slot in slots]
-        is_same = now == (record.seconds, record.lines, record.needs)
+        is_same = now == (record.seconds, record.lines, record.needs, record.clocks)
         is_same &= terms == [(tally.trail, tally.is_provisional) for tally in record.tallies.values()]
         if is_same and not (self._changed or self._differences.changed or self._roster.has_newly_retired):
             return None
-        record.seconds, record.lines, record.needs = now
+        record.seconds, record.lines, record.needs, record.clocks = now
         self._changed = self._differences.changed = False
         record.places = [_place(slot.working) if slot.working else None for slot in slots]
         record.tallies = {slot.marks.index: _tally(slot) for slot in slots}
@@ -169,7 +175,7 @@ class CopySupervisor:
 
     def _may_lead_from_image(self, slot: Slot) -> bool:
         is_barred = slot.is_impure or slot.history.replays or slot.history.losses > _IMAGE_TRIES
-        return self.may_restore(slot) and not is_barred
+        return self.may_restore(slot) and not is_barred and slot.history.barrier_step is None
 
     def _has_work(self, slot: Slot) -> bool:
         return slot.marks.real < self._exact.due_step(slot.marks)
@@ -286,7 +292,7 @@ class CopySupervisor:
 
     def _stand_in(self, slot: Slot) -> Copy | None:
         second = self._seconds.stand_in(slot)
-        needs_step_0 = slot.history.suspicion or slot.history.turned_impure
+        needs_step_0 = slot.history.suspicion or slot.history.barrier_step is not None
         return second if second and not (second.from_snapshot and needs_step_0) else None
 
     def _tend_successor(self, copy: Copy) -> None:
@@ -363,8 +369,11 @@ class CopySupervisor:
         elif second and (was_declined or not is_far_behind):
             second.stood_in_step = reached
             self._roster.enlist(second)
-        else:
+        elif not (slot.second and _may_hold_the_licence(slot.second)):
             self._start(slot, Role.WORKING, self._homes(slot))
+        elif slot.second.stream.attached:  # or it may yet stand in, as after a takeover
+            self._roster.retire(slot.second)
+            history.replays = True
         self._changed = True if slot.working else self._changed
 
     def drop(self, copy: Copy, silent_s: float = 0.0) -> None:
@@ -499,5 +508,5 @@ class CopySupervisor:
         del entries[:-_LISTED]
         history = copy.slot.history
         history.lost_on.clear()
-        history.trouble, history.replays, history.turned_impure = None, False, False
+        history.trouble, history.replays = None, False
         self._changed = True

@@ -25,6 +25,8 @@ class Event(Enum):
     TROUBLE = auto()  # it could not start, or take a step that the group has taken before
     SUSPECT = auto()  # it came from a snapshot, and failed or crashed
     IMPURE = auto()  # it came from a snapshot that is not a pure image, or is pure no more
+    CUT_OFF = auto()  # it came from a snapshot, and its runner could not go on
+    OPENED = auto()  # it began at step 0, and a model was about to reach outside its runner
     DIFFERED = auto()  # it gave other rows than those that have left its stage
     CONTRADICTED = auto()  # the same, or the working copy's failure, in rows that have not
     FAILED = auto()  # a model reported a failure in a new step
@@ -45,6 +47,7 @@ class Action(Enum):
     RETRY = auto()  # shun it, and show the reason while the run waits
     REPLAY = auto()  # drop it for a copy from step 0, which judges the snapshot; an image gets a second try
     FROM_0 = auto()  # drop it for a copy from step 0, and blame nothing
+    OPEN = auto()  # drop it, and give that unit no more runners, unless a stop comes before that step
     VOTE = auto()  # drop it for a copy of a new line, which decides who was right
     REWIND = auto()  # forget the rows that have not left the stage, and rebuild its working copies
     FAIL = auto()  # fail the run at that step, if another copy fails there too
@@ -61,6 +64,8 @@ _ROWS = {
     Event.TROUBLE:      (_A.RETRY,   _A.SHUN,      _A.REPLACE, _A.DROP,    _A.IGNORE),
     Event.SUSPECT:      (_A.REPLAY,  _A.DROP,      _A.REPLAY,  _A.DROP,    _A.IGNORE),
     Event.IMPURE:       (_A.FROM_0,  _A.DROP,      _A.IGNORE,  _A.DROP,    _A.IGNORE),
+    Event.CUT_OFF:      (_A.FROM_0,  _A.DROP,      _A.FROM_0,  _A.DROP,    _A.IGNORE),
+    Event.OPENED:       (_A.OPEN,    _A.DROP,      _A.OPEN,    _A.DROP,    _A.IGNORE),
     Event.DIFFERED:     (_A.VOTE,    _A.VOTE,      _A.VOTE,    _A.VOTE,    _A.IGNORE),
     Event.CONTRADICTED: (_A.REWIND,  _A.REWIND,    _A.REWIND,  _A.DROP,    _A.IGNORE),
     Event.FAILED:       (_A.FAIL,    _A.DROP,      _A.REPLACE, _A.DROP,    _A.IGNORE),

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 from itertools import zip_longest
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct, structs
+from msgspec import Meta, Struct, field, structs
 from xxhash import xxh3_128_digest
 
 from convoy.scenario.model import limits
@@ -53,6 +53,9 @@ def readings_sum(fingerprints: Iterable[bytes]) -> bytes:
     """Of a group's readings in the initial exchange. Others got those, so every copy must repeat them."""
     return fingerprint(b"".join(fingerprints))
 
+
+Clocks = Annotated[dict[str, bool], Meta(max_length=limits.UNITS)]
+"""By unit: whether it has its run's clock, or is open and has its host's. One that reads none is left out."""
 
 InputSum = tuple[int, int]
 """A step, and the CRC-32 of all a group's inputs up to it, from the first of its initial exchange."""
@@ -123,7 +126,6 @@ class Start(ForCopy):
     second_chance: bool = False  # if it gets no snapshot, it may answer with Lost once the vault has one
     moving: bool = False  # that one is at work, or its run has only just begun, so this is no recovery
     care: Care = Care()  # of a new run's copy
-    is_open: bool = False  # an earlier copy has shown that no runner can contain it
     input_sum: InputSum | None = None  # the log's, at or after `snapshot_step`. No image is restored without
     line: Count = 0  # it restores and takes only the snapshots of this line
     needs_origin: bool = True  # as in the group's last Outlook
@@ -131,6 +133,8 @@ class Start(ForCopy):
     unasked_steps: _Steps = ()
     source: FromKept | None = None  # to restore, if its line has no later snapshot
     host: str = ""  # its name in the trails of the copy's snapshots
+    clocks: Clocks = field(default_factory=dict)  # for its units. A host that cannot answers with Failed
+    is_unwatched: bool = False  # the watch on its purity may have ended an earlier copy
 
 
 class StartPart(ForCopy):
@@ -269,6 +273,7 @@ class Reading(ForCopy):
     unsound: tuple[int, ...] = ()  # units that gave a NaN or an infinity
     warned: Annotated[tuple[int, ...], Meta(max_length=limits.UNITS)] = ()  # with row 0: units that have
     needs: tuple[tuple[int, ...], ...] = ()  # as in Attached
+    clocks: Clocks = field(default_factory=dict)
 
 
 class Resumed(ForCopy):
@@ -291,6 +296,7 @@ class Attached(ForCopy):
     grants: tuple[int, ...] = ()  # a digest for each path, server and network that a unit may reach
     needs: tuple[tuple[int, ...], ...] = ()  # with one grant from each, another copy reaches as much
     trail: Trail = ()  # of the snapshot that it has restored
+    clocks: Clocks = field(default_factory=dict)
 
 
 class Outputs(ForCopy):
@@ -346,7 +352,7 @@ class Failed(ForCopy):
     nan_outputs: tuple[str, ...] | None = None  # its agent leaves out those that the owner does not publish
 
 
-# "open": a model was about to reach outside its runner.
+# "open": a runner could not go on, as when its model was about to reach outside it.
 LossCause = Literal[
     "unknown", "killed", "crashed", "hung", "saving", "disk_full", "unbound", "open",
     "open_files", "file_size", "memory",  # a limit of its host's
@@ -361,6 +367,9 @@ class Lost(ForCopy):
     step: int = -1
     reference: str = ""
     is_from_outside: bool = False  # of a kill: neither a model nor its use of memory can have caused it
+    # These two are for "open". With either, it shows nothing about the model.
+    is_restored: bool = False  # the copy had been given a snapshot
+    is_of_the_watch: bool = False  # a runner whose purity is not watched might have gone on
 
 
 class Outlook(ForCopy):

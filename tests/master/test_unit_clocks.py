@@ -1,0 +1,220 @@
+"""A unit keeps the clock with which it began, whatever befalls its run (bugs 5050 to 5058).
+
+Outside a runner these toys have their host's clock, and go wrong near the end. Two such copies would agree.
+"""
+
+import errno
+from collections import defaultdict
+
+import pytest
+from master.test_stops import stopping
+from msgspec.structs import replace
+from support import toys
+from support.stepping import Host, Worker, World
+
+from convoy.fmi.runner.calls import Uncontained, Unwatchable
+from convoy.fmi.sandbox import trouble
+from convoy.host.owner.config import Policy
+from convoy.scenario.resolve import dates
+
+SUPPLIERS = ["ash", "birch"]
+WARM, DEED, WRONG, STEPS = 400, 620, 660, 700
+RING = toys.ring(SUPPLIERS, STEPS)
+CHAIN = replace(RING, connections=RING.connections[1:])
+
+
+@pytest.fixture(autouse=True)
+def _pure_models_with_clocks(monkeypatch):
+    def model(host, name, sha256, customer=None):
+        access = host.config.defaults.access()
+        return toys.ToyModel(not host.is_open, is_pure=True, may_read_clock=True, access=access)
+
+    def restore(group, path, restore=toys.ToyGroup.restore):
+        restore(group, path)
+        group.is_restored = True
+
+    monkeypatch.setattr(Host, "has_images", True)
+    monkeypatch.setattr(Host, "is_pure", True)
+    monkeypatch.setattr(Host, "model", model)
+    monkeypatch.setattr(toys.ToyGroup, "restore", restore)
+    monkeypatch.setattr(dates, "is_believable", lambda date, date_days, now_s: True)
+
+
+def nothing(group):
+    pass
+
+
+def sorts(group):
+    if hasattr(group, "is_restored"):
+        raise Uncontained("it was restored from an image, and then calls sysinfo")
+    group.purity_problem = "it calls sysinfo"
+
+
+def logs(group):
+    group.purity_problem = "it writes a file"
+
+
+def meets_a_trap(group):
+    if not group.purity_problem:
+        raise Unwatchable("it meets a trap while it blocks SIGSEGV, or crashes")
+
+
+def crashes(group):
+    meets_a_trap(group)
+    raise toys.Crash(0, group.step + 1, False)
+
+
+def opens(group):
+    if group.has_images:
+        raise Uncontained("it calls socket")
+
+
+class Night:
+    """A run whose unit u1 does its deed at one step. The rows of that slice are lost if the deed ends it."""
+
+    def __init__(self, monkeypatch, deed, scenario=RING, deed_step=DEED, wrong_step=WRONG, **settings):
+        self.world = world = World()
+        self.times_s = defaultdict(list)  # of u1's steps outside a runner
+
+        def advance(group, inputs, count, budget_s, what="step", advance=toys.ToyGroup.advance):
+            if group.spec.units[0].name != "u1":
+                return advance(group, inputs, count, budget_s, what)
+            if group.step < deed_step <= group.step + min(count, round(budget_s * 10_000)):
+                before, group.step = group.step, deed_step - 1
+                deed(group)
+                group.step = before
+            group.flaw = lambda what, step: (
+                not group.has_images and (self.times_s[step].append(world.now_s) or step == wrong_step)
+            )
+            return advance(group, inputs, count, budget_s, what)
+
+        monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+        for name in SUPPLIERS:
+            world.supplier(name, exact_state=True, **{"hosts": 3, "recovery_target_s": 0.1, **settings})
+        self.hosts = [host for host in world.hosts.values() if host.config.supplier == "birch"]
+        self.log = world.submit(scenario, scouts=False)
+
+    def warm_up(self):
+        self.world.until(lambda: self.log.status().saved_step >= WARM)
+
+    def restarts(self):
+        for host in self.hosts:
+            host.kill()
+            self.world.after(2, host.start)
+
+    def worker(self):
+        for host in self.hosts:
+            self.world.befall(host, "worker", self.world.random)
+
+    def death(self):
+        self.world.hosts[self.log.status().units["u1"].host].kill()
+
+    def drain(self):
+        self.world.hosts[self.log.status().units["u1"].host].agent.draining = True
+
+    def takeover(self):
+        self.world.fail_over()
+
+    def policy(self, images=False):
+        for host in self.hosts:
+            host.config.defaults = Policy(images=images)
+            if host.agent:
+                host.agent.policy_changed(host.config)
+
+    def end(self):
+        self.world.finish()
+        return self.log.status().state, self.log.rows()
+
+
+@pytest.mark.parametrize("seats", [None, 1])
+@pytest.mark.parametrize(
+    "faults", ["", "restarts", "worker", "death", "drain", "policy", "takeover policy", "restarts takeover"]
+)
+@pytest.mark.parametrize("deed", [nothing, sorts, logs, meets_a_trap, crashes])
+def test_no_fault_or_policy_takes_the_runs_clock_away(monkeypatch, deed, faults, seats):
+    night = Night(monkeypatch, deed, seats=seats, hosts=2 if seats else 3)
+    night.world.until(lambda: night.log.status().computed_step >= WARM)
+    for fault in faults.split():
+        getattr(night, fault)()
+        night.world.run(3)
+    rows = toys.lockstep(RING)
+    assert night.end() == (("failed", rows[:DEED]) if deed is crashes else ("finished", rows))
+    assert not night.times_s
+
+
+def test_a_runner_that_is_kept_against_the_policy_leaves_no_image(monkeypatch):
+    night = Night(monkeypatch, nothing)
+    night.warm_up()
+    night.policy()
+    night.world.until(lambda: night.log.status().saved_step >= DEED)
+    assert {group for _, group in night.world.vault} == {0}
+
+
+def test_no_policy_gives_it_to_a_unit_that_began_with_its_hosts(monkeypatch):
+    night = Night(monkeypatch, nothing)
+    night.policy()
+    night.warm_up()
+    night.policy(images=True)
+    night.restarts()
+    state, rows = night.end()
+    assert state == "finished" and rows != toys.lockstep(RING) and len(night.times_s[WRONG]) >= 2
+
+
+def test_a_run_waits_for_a_host_that_can_give_its_clock(monkeypatch):
+    night = Night(monkeypatch, nothing)
+    night.warm_up()
+    for host in night.hosts:
+        host.is_open = True
+    night.restarts()
+    night.world.until(lambda: "cannot give it the run's clock" in " ".join(night.log.status().notes))
+    night.hosts[0].is_open = night.hosts[1].is_open = False
+    assert night.end() == ("finished", toys.lockstep(RING))
+
+
+def test_a_new_master_keeps_apart_the_copies_of_a_group_that_has_turned_open(monkeypatch):
+    night = Night(monkeypatch, opens, deed_step=50, wrong_step=0, round_trip_s=0.02)
+    night.warm_up()
+    night.takeover()
+    assert night.end() == ("finished", toys.lockstep(RING))
+    assert min(night.times_s[step][1] - night.times_s[step][0] for step in range(DEED, STEPS)) > 1
+
+
+def with_a_stop(scenario):
+    scenario, rows, last = stopping(scenario, "u1", 150, 0)
+    assert last < WARM
+    return scenario, rows, last
+
+
+@pytest.mark.parametrize("shape", [RING, CHAIN], ids=["loop", "chain"])
+@pytest.mark.parametrize("seats", [None, 1])
+@pytest.mark.parametrize("later", [1, 2, 20])
+def test_turning_open_after_a_stop_does_not_count(monkeypatch, shape, seats, later):
+    scenario, rows, last = with_a_stop(shape)
+    night = Night(monkeypatch, opens, scenario, deed_step=last + later, wrong_step=1, seats=seats)
+    assert night.end() == ("finished", rows)
+
+
+@pytest.mark.parametrize("shape", [RING, CHAIN], ids=["loop", "chain"])
+@pytest.mark.parametrize("seats", [None, 1])
+@pytest.mark.parametrize("earlier", [0, 1, 100])
+def test_turning_open_before_it_does(monkeypatch, shape, seats, earlier):
+    scenario, rows, last = with_a_stop(shape)
+    night = Night(monkeypatch, opens, scenario, deed_step=last - earlier, wrong_step=0, seats=seats)
+    assert night.end() == ("finished", rows)
+    assert len(night.times_s[last]) >= 2
+
+
+def test_a_hosts_limit_after_a_stop_does_not_count(monkeypatch):
+    def ended(worker, action, *arguments, attempt=Worker._attempt):
+        try:
+            attempt(worker, action, *arguments)
+        except OSError as error:
+            worker.stuck = toys.Crash(0, last + 20, False)
+            worker.events.ended(trouble.exit_code_of(error.errno))
+
+    def leaks(group):
+        raise OSError(errno.EMFILE, "")
+
+    monkeypatch.setattr(Worker, "_attempt", ended)
+    scenario, rows, last = with_a_stop(CHAIN)
+    assert Night(monkeypatch, leaks, scenario, deed_step=last + 20).end() == ("finished", rows)
