@@ -6,11 +6,12 @@ import json
 import os
 import selectors
 import shutil
+import socket
 import subprocess
 import time
 from pathlib import Path
 
-from support.net import own_addresses
+from support.net import own_address
 
 from convoy.host.owner.config import INHERITED_FILE, S3, HostConfig, Policy
 from convoy.host.snapshots.open_vault import open_store
@@ -47,14 +48,23 @@ def host_config(folder: Path, name="voltcell-1", **keys) -> HostConfig:
     return config
 
 
+def _claim_ports(claim: socket.socket, count: int) -> range:
+    """SeaweedFS names its sockets in /tmp by port alone, so no two servers may share one on any address."""
+    for first in range(20_000, 30_000, count):
+        with contextlib.suppress(OSError):
+            claim.bind(f"\0convoy-seaweedfs-{first}")
+            return range(first, first + count)
+    raise RuntimeError("too many S3 servers are running")
+
+
 @contextlib.contextmanager
 def seaweedfs(folder: Path):
     """Runs an S3 server on loopback, with the bucket BUCKET, and gives the [s3] table that reaches it."""
     options = [
         f"-{part}.port{kind}" for part in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")
     ]
-    hosts, numbers = zip(*map(split_address, own_addresses(len(options))), strict=True)
-    host, ports = hosts[0], dict(zip(options, numbers, strict=True))
+    (host, _), claim = split_address(own_address()), socket.socket(socket.AF_UNIX)
+    ports = dict(zip(options, _claim_ports(claim, len(options)), strict=True))
     s3 = S3(f"http://{host}:{ports['-s3.port']}", access_key_id="voltcell", secret_access_key="for-tests")
     keys = [{"accessKey": s3.access_key_id, "secretKey": s3.secret_access_key}]
     identity = {"name": "voltcell", "credentials": keys, "actions": ["Admin", "Read", "Write", "List"]}
@@ -84,6 +94,7 @@ def seaweedfs(folder: Path):
     finally:
         server.kill()
         server.wait()
+        claim.close()
 
 
 class _Skipping(selectors.DefaultSelector):

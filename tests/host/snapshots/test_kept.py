@@ -64,14 +64,14 @@ def test_images_false_deletes_this_hosts_states_of_the_model(config, by_default)
     names = [NAME._replace(step=step) for step in (1, 2, 3)]
     asyncio.run(keep(config, names[0], b"state", "secret"))
     asyncio.run(keep(config, names[1], b"state", "other"))
-    asyncio.run(keep(replace(config, name="another"), names[2], b"state", "secret"))
+    another = host_config(config.models.parent, "voltcell-2", vault=config.vault, s3=config.s3)
+    asyncio.run(keep(another, names[2], b"state", "secret"))
     if by_default:
         config.defaults, config.policy = Policy(images=False), {"other": Policy(images=True)}
     else:
         config.policy = {"secret": Policy(images=False)}
     sweep(config)
-    assert sum(each.states for each in kept_states(config)) == 2
-    assert [asyncio.run(fetch(config, name)) for name in names[:2]] == [None, b"state"]
+    assert [asyncio.run(fetch(config, name)) for name in names] == [None, b"state", b"state"]
 
 
 def test_a_fetch_waits_for_an_upload_that_is_announced(config, monkeypatch):  # noqa: F811
