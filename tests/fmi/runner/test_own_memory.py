@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from support import snippets
 from support.fmi import STEP_S, floats, pack, started, take, unit
 
@@ -221,6 +222,16 @@ def test_large_blocks_are_alike_in_a_scout_and_after_a_restore(contained, tmp_pa
     assert [each % 16 for each in scouted] == [1, 2, 3, 4, 5, 6]
     group.restore(tmp_path / "image")
     assert take(group, sizes) == scouted
+
+
+@pytest.mark.parametrize("start", ["", "if (u) getpid();"], ids=["own heap", "glibc's"])
+def test_a_watched_runners_scout_gets_its_answer_for_a_large_block(contained, tmp_path, start):
+    """Bug 5108."""
+    step = "char *volatile p = malloc(u); y = !!p; p = realloc(p, 2 * u); y += !!p; free(p);"
+    built = unpack(snippets.build(tmp_path / "m.fmu", "", start, step), tmp_path / "m")
+    group = contained(replace(built, is_pure=True))
+    take(group, [8])
+    assert floats(group.scout(pack([300 * MIB] * 2), 2, 60, insist=True).signals) == [2, 2]
 
 
 # Takes, resizes and frees blocks, and touches their ends. It gives the count of refusals and of wrong bytes.

@@ -175,6 +175,9 @@ static long make_call(long number, const long argument[]) {
 #endif
 
 long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
+#ifdef RUNNER /* A scout has its runner's filters, and nobody answers for the guard while it works. Its seal still judges these. */
+    if (!is_watching && (number == SYS_mremap || (number == SYS_mmap && d & MAP_ANONYMOUS))) f = OWN_CALL_MARK;
+#endif
     if (!is_watching || f == OWN_CALL_MARK || (first_is_excused && pthread_equal(pthread_self(), first_thread))) {
         long result = kernel_call(number, a, b, c, d, e, f);
         if (number == SYS_clone && !result) is_watching = false; /* a scout or a saver, whose work is checked */
