@@ -139,6 +139,8 @@ def _prepare_process(asked: str | None) -> None:
         if COMMANDS[asked].module.startswith("customer."):
             gc.set_threshold(200_000)  # or collecting takes two thirds of a command on 100,000 runs
     if isinstance(sys.stdout, io.TextIOWrapper):
+        if isinstance(raw := sys.stdout.buffer, io.FileIO):  # PYTHONUNBUFFERED: a short write loses the rest
+            sys.stdout = open(raw.fileno(), "w", 1, sys.stdout.encoding, closefd=False)  # noqa: SIM115
         sys.stdout.reconfigure(errors="backslashreplace")  # a name may not fit the locale
     if asked in COMMANDS and asked not in _HAVE_OWN_SIGNALS:
         _unwind_on_signals()
