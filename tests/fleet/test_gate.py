@@ -25,3 +25,16 @@ def test_an_example_is_held_and_still_matches_its_reference(tmp_path):
         assert night.until(batch, night.gate.reached).state == "running"
         night.gate.release()
         night.assert_matches_reference(night.client.wait(batch))
+
+
+def test_a_run_reaches_the_gate_though_its_master_is_lost_on_the_way(lab):  # bug 5003
+    lab.fmu("count", [U, Y], step="R[2] += 1 + R[1];")
+    lab.fmu("far", [U, Y], supplier="t")
+    gate = lab.gate(150)
+    lab.up(brokers=3, round_trip_ms=60)
+    units, loop = {"a": "count", "b": "t/far"}, [("a.y", "b.u"), ("b.y", "a.u")]
+    run = lab.submit(lab.scenario("run", units, loop, step=1, stop=170, more=gate.unit()))
+    lab.fleet("kill", lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)["master"])
+    lab.wait(run, gate.reached)
+    gate.release()
+    assert lab.wait(run)["state"] == "finished"

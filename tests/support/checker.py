@@ -7,8 +7,8 @@ from convoy.checker.verdict import judge
 from convoy.fleet.chaos import RECORD_FOLDER
 
 
-def until(condition, timeout_s=240):
-    return waiting.until(condition, timeout_s, gap_s=0.02)
+def until(condition, timeout_s=240, gap_s=0.02):
+    return waiting.until(condition, timeout_s, gap_s)
 
 
 def under_way(faults, from_step=1, unit="east"):

@@ -54,7 +54,7 @@ class Night:
 
     def until(self, target, condition, timeout_s=120):
         """The target's first run, once `condition` holds for its status."""
-        return until_status(lambda: self.client.status(target)[0], condition, timeout_s)
+        return until_status(lambda: self.client.status(target)[0], condition, timeout_s, gate=self.gate)
 
     def assert_matches_reference(self, runs, scenarios=None, **options):
         """The runs finished with the bits of `convoy reference` for the scenario files of the same names."""

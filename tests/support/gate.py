@@ -11,11 +11,12 @@ and idle between steps, where no hang watch sees them. Units that it feeds stop 
 compute on, though the run saves nothing more and does not end. A unit that has sent its last row is not
 recovered, so let the gate feed any unit whose recovery a test expects.
 
-While it waits, it cannot send its rows again to a new master. So after a takeover that comes before
-`reached`, the run stays at an earlier step until the gate moves on. A broker that gets no core for 0.8 s
-causes one, so use a single broker unless the test needs more.
+While it waits, it cannot send its rows again to a new master, and a broker that gets no core for 0.8 s causes
+a takeover. `lab.wait` and `night.until` then move the gate on by a step. So with several brokers, expect
+`gate.step` and no fixed number.
 """
 
+import time
 from pathlib import Path
 
 from support import snippets
@@ -54,6 +55,7 @@ class Gate:
         self._file.parent.mkdir(parents=True)
         top = _TOP.replace("HOLD", str(self._file))
         snippets.build(folder / "models/gate/gate.fmu", top, start="y = u;", step=_STEP)
+        self._tended_s = 0.0
         self.hold_at(step)
 
     @property
@@ -84,4 +86,17 @@ class Gate:
 
     def reached(self, status) -> bool:
         """Whether a run has saved all that it may. It takes a status from the client, or from `--json`."""
-        return (status["saved_step"] if isinstance(status, dict) else status.saved_step) == self.step
+        return _field(status, "saved_step") == self.step
+
+    def tend(self, status):
+        """Lets a gate that a new master waits for finish its step. Gives the status back."""
+        is_awaited = "(gate) to start" in (_field(status, "held_up") or "")
+        is_behind = 0 <= (_field(status, "saved_step") or 0) < self.step
+        if is_awaited and is_behind and self._file.exists() and time.monotonic() > self._tended_s + 5:
+            self._tended_s = time.monotonic()
+            self.hold_at(self.step + 1)
+        return status
+
+
+def _field(status, name):
+    return status.get(name) if isinstance(status, dict) else getattr(status, name)

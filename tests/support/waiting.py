@@ -28,13 +28,13 @@ def until(condition, timeout_s=120, gap_s=0.05, seen=lambda: ""):
     return value
 
 
-def until_status(look, holds, timeout_s=120, gap_s=0.05):
+def until_status(look, holds, timeout_s=120, gap_s=0.05, gate=None):
     """The first status from `look` of which `holds` is true. Raises an error if the run ends without one."""
     status = None
 
     def is_due():
         nonlocal status
-        is_held = holds(status := look())
+        is_held = holds(status := gate.tend(look()) if gate else look())
         assert is_held or not has_ended(status), f"the run ended first: {status}"
         return is_held
 

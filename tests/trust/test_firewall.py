@@ -50,11 +50,12 @@ MARKED_STEP = f"""
     printf("stdout%s\\n", kept + strlen("binary"));
     fflush(stdout);
     if (m->state.step + 1 == INTEGER(at_step)) return complain(m, ERROR, "{MARKERS["log"]}", 0);
-    for (volatile int i = 0; i < 1000000; i++) continue;  /* so that snapshots fall due */
+    volatile double work = 1;
+    for (int i = 0; i < 40000; i++) work = 1 + 1 / work;  /* so that snapshots fall due */
     bool resumes ="""
 SCENARIO = """
 step = 0.01
-stop = 8
+stop = 40
 units.first = {{ model = "ash/marked", parameters = {{ at_step = {at_step} }} }}
 units.label = {{ model = "ash/echo", parameters = {{ String_start = "{published}" }} }}
 units.gate = {{ model = "gate/gate", parameters = {{ gain = 2 }} }}
@@ -245,9 +246,10 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
         run = status()[0]
         return can_restore(inside / "vault/ash", run["id"], len(run["units"]), run["saved_step"])
 
-    until(lambda: gate.reached(status()[0]), timeout_s=120)
+    while until(lambda: gate.reached(gate.tend(status()[0]))) and not has_restorable_snapshot():
+        assert gate.step < 3800, "the run was too short for a snapshot"
+        gate.hold_at(gate.step + 100)
     until(lambda: "state" in found_in_vault(inside / "vault"), timeout_s=60)
-    until(has_restorable_snapshot, timeout_s=60)
     assert plant.listening() == ""
     (other,) = hosts.keys() - {status()[0]["units"]["first"]["host"]}
     for host in hosts.values():  # both, or a move under way would spare the run its recovery

@@ -71,6 +71,6 @@ def test_a_run_fails_if_the_probe_could_not_get_that_far(lab):
     lab.fmu("m", [Y, GAIN], top="#include <dlfcn.h>", leave=load, link=["-Wl,-rpath,$ORIGIN"], files=files)
     lab.up()
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}))
-    status = lab.wait(run, lambda status: status["state"] == "stalled")
+    status = lab.wait(run, lambda status: status["state"] in ("stalled", "failed"))
     assert status["state"] == "failed"
     assert "cannot be told from its host's" in status["error"]

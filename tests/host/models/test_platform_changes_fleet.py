@@ -80,7 +80,7 @@ def test_a_run_that_is_submitted_while_the_last_old_host_drains_goes_to_an_updat
         await_other_platform(lab, before)
     run = lab.submit("run.toml")
     update("s-2")
-    assert lab.wait(run, seconds=30)["state"] == "finished"
+    assert lab.wait(run)["state"] == "finished"
 
 
 @pytest.mark.parametrize(("days", "loses_disk"), [("29", False), ("29", True), ("30", True)])
@@ -117,16 +117,25 @@ def test_a_library_that_is_updated_under_a_batch_fails_no_run_and_changes_no_bit
     def ended():
         return sum(run["state"] in ENDED for run in runs())
 
-    for _ in range(updates):  # the host looks every 2 s, so one update may be lucky
+    def swap():
+        now = platforms(lab)
+        lab.write("new", new if library.read_bytes() == old else old).replace(library)
+        await_other_platform(lab, now)
+
+    def await_an_end():
+        """A run that began with the other library waits for it (bug 352), and gets it back."""
         before = ended()
-        while ended() == before < 80:
-            time.sleep(0.1)
-        for content in (new, old):
-            now = platforms(lab)
-            lab.write("new", content).replace(library)
-            await_other_platform(lab, now)
-    errors = [lab.wait(run["id"])["error"] for run in runs() if run["state"] != "finished"]
-    assert set(errors) <= {None}
+        until(lambda: ended() > min(before, 79) or "have the old one put back" in str(runs()))
+        if ended() == before < 80:
+            swap()
+            until(lambda: ended() > before)
+
+    for _ in range(updates):  # the host looks every 2 s, so one update may be lucky
+        await_an_end()
+        swap(), swap()
+    while ended() < 80:
+        await_an_end()
+    assert {run["error"] for run in runs()} == {None}
     with Client(lab.dir / "profile.toml") as client:
         results = [client.result(run) for run in client.status("last")]
         found = [
