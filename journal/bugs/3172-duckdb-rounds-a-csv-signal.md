@@ -4,10 +4,8 @@
 
 **Cause.** A whole double is written as `0`. DuckDB guesses an integer from the first rows, and rounds later ones.
 
-**Fix.** None; it is a limit by design. The file has every bit, in the documented form. `sample_size = -1` was tried, gives 0.4, and is now in the manual.
+**Fix.** Every float is written with a point or an exponent. Arrow's writer cannot do that, so the lines are joined from Arrow's own digits. At first this was left as a limit, with `sample_size = -1` in the manual, so that a stored run would export the same bytes after an upgrade.
 
-**Cost.** None.
+**Cost.** A CSV file differs from that of 0.7.0 by each `.0`. Writing 2.5 million values, a quarter of them whole, took 0.42 to 0.66 s of CPU, against 0.34 to 0.39, in three tries each on a busy machine.
 
-**Test.** None, as the reader does the rounding.
-
-**Other options.** Writing `0.0`, even in the first row alone, changes the bytes of nearly every export, as time begins at 0. A stored run must export the same file after the upgrade (`test_a_finished_run_exports_the_same_files`).
+**Test.** `test_a_whole_float_in_csv_passes_for_no_integer`.

@@ -228,3 +228,32 @@ def test_a_file_keeps_what_its_expressions_read(tmp_path):
 )
 def test_refusals_of_a_file(tmp_path, text, said):
     assert said in refusal(tmp_path, vehicle(text))
+
+
+@pytest.mark.parametrize(
+    ("expression", "plain", "stated"),
+    [
+        ("(u.soc * u.v + u.soc * u.v) / (u.v + u.v)", {"max": 70}, {"max": "70 %"}),
+        ("u.soc * u.i / u.i", {"max": 70}, {"max": "70 %"}),
+        ("(u.T + u.T) / 2", {"max": 0}, {"max": "273.15 K"}),
+        ("abs(u.T)", {"max": 0}, {"max": "273.15 K"}),
+    ],
+)
+def test_a_plain_limit_is_refused_wherever_a_conversion_is_left(expression, plain, stated):  # bug 5214
+    with pytest.raises(Refused, match="with its unit"):
+        report(Check(expression=expression, **plain))
+    assert report(Check(expression=expression, **stated)).passed is False
+
+
+@pytest.mark.parametrize("expression", ["u.soc * u.v / u.v > 70", "(u.T + u.T) / 2 > 0"])
+def test_so_is_a_plain_number_in_a_comparison(expression):  # bug 5214
+    with pytest.raises(Refused, match="write a number with its unit"):
+        figure(expression)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    ["(u.T + u.T) / 2 - u.T", "0.5 * u.T + u.T * 0.5 - u.T > 0", "u.soc * u.v / (u.v * u.soc) - 1"],
+)
+def test_a_conversion_that_cancels_needs_no_unit(expression):  # bug 5214
+    assert report(Check(expression=expression, max=0)).passed

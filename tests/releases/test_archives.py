@@ -9,7 +9,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from releases.test_stored import kept, with_keys
+from releases.test_stored import kept, with_keys, without_points
 from support.fleets import Night
 from support.waiting import until
 
@@ -52,7 +52,7 @@ def assert_whole(night, facts, batches):
             assert night.client.report(before["id"]).runs[0].checks[0].worst is not None
         else:
             night.client.export(before["id"], night.folder / "now.csv")
-            assert (night.folder / "now.csv").read_bytes() == (night.folder / f"{name}.csv").read_bytes()
+            assert without_points(night.folder / "now.csv") == without_points(night.folder / f"{name}.csv")
             assert night.client.report(before["id"]).runs[0].verdict == facts["verdicts"][name]
 
 

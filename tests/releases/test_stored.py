@@ -171,9 +171,14 @@ def test_ended_runs_are_as_they_were_and_the_deleted_one_stays_gone(night, facts
         assert len(night.client.result(now["id"], partial=True).table()) == now["saved_step"] + 1
 
 
+def without_points(csv):
+    """Releases up to 0.7.0 wrote a whole float as an integer."""
+    return re.sub(rb"(?<=\d)\.0(?=[,\n])", b"", csv.read_bytes())
+
+
 def test_a_finished_run_exports_the_same_files(night, stored, facts, tmp_path):
     night.client.export(facts["runs"][0]["id"], tmp_path / "finished.csv")
-    assert (tmp_path / "finished.csv").read_bytes() == (stored / "finished.csv").read_bytes()
+    assert without_points(tmp_path / "finished.csv") == without_points(stored / "finished.csv")
     before = manifest(stored, "finished")
     assert kept(manifest(tmp_path, "finished"), before) == before
     inside = pyarrow.parquet.read_metadata(stored / "finished.parquet").metadata[MANIFEST_KEY.encode()]

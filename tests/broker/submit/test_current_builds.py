@@ -55,3 +55,12 @@ def test_one_silent_host_costs_no_time_and_all_only_a_little(folders):
     folders["ash-2"] = None
     notes, took_s, _ = submitted(cluster)
     assert not notes and 2 <= took_s < 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5222: silence passes for a current build")
+def test_a_file_that_was_replaced_while_its_hosts_were_silent_is_noticed_later(folders):
+    cluster = Cluster(hosts=2)
+    folders.update({"ash-1": None, "ash-2": None})
+    _, _, runs = submitted(cluster)
+    folders.update({"ash-1": {}, "ash-2": {}})
+    assert all("not current" in " ".join(status.notes) for status in cluster.finish(runs))

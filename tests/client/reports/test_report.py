@@ -5,10 +5,13 @@ from xml.etree import ElementTree
 import pyarrow.parquet
 import pytest
 from bs4 import BeautifulSoup
+from msgspec.structs import replace
 from support.client import status_of
 
 from convoy.client.api.judging import Judging
 from convoy.client.reports.report import assemble
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.resolve.settings import Basis
 from convoy.wire.messages.status import Warnings
 from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement, Plot
 
@@ -122,3 +125,12 @@ def test_a_report_fetches_the_settings_of_all_runs_that_never_started(unstarted,
     report = Judging.report(SimpleNamespace(status=lambda *_, brief: runs, judge=judge), "b1")
     assert len(asked) == judged
     assert [run.verdict for run in report.runs] == ["passed"] * 2 + ["did not finish"] * unstarted
+
+
+def test_a_parquet_report_has_its_parameters_units(tmp_path):  # bug 5213
+    known = Basis({"constants.air": Variable("", unit="degF")})
+    found = (replace(judgement(**{"constants.air": air}), basis=known) for air in (14.0, 104.0))
+    report_of(*found).write(tmp_path / "r.parquet")
+    assert pyarrow.parquet.read_schema(tmp_path / "r.parquet").field("constants.air").metadata == {
+        b"unit": b"degF"
+    }

@@ -102,7 +102,7 @@ def test_csv_text_is_never_a_formula_and_can_be_recovered(tmp_path):
     result_of([variable("t", "String"), X], [(text, -1.0) for text in texts]).write(tmp_path / "r.csv")
     found = read_csv(tmp_path / "r.csv")
     assert found["u.t"] == ["'" + text for text in texts[:6]] + texts[6:]
-    assert set(found["u.x"]) == {"-1"}
+    assert set(found["u.x"]) == {"-1.0"}
 
 
 @pytest.mark.parametrize("batch_bytes", [1, 1 << 20])
@@ -298,3 +298,10 @@ def test_a_result_whose_rows_have_gone_says_so():  # bug 2401
     del rows[3:]
     with pytest.raises(Unavailable, match="step 3 did not arrive; ask for the result again"):
         result.table()
+
+
+def test_a_whole_float_in_csv_passes_for_no_integer(tmp_path):  # bug 3172
+    values = [0.0] * 30_000 + [-3.0, 1e22, 0.4]
+    result_of([X], [(value,) for value in values]).write(path := tmp_path / "r.csv")
+    assert read_csv(path)["u.x"][-4:] == ["0.0", "-3.0", "1e+22", "0.4"]
+    assert [value for (value,) in duckdb.sql(f"""select "u.x" from '{path}'""").fetchall()] == values

@@ -234,3 +234,30 @@ def test_a_constants_unit_is_not_guessed_for_a_parameter(plans, own, swept):  # 
 def test_an_events_time_is_a_number_among_a_runs_settings(plans):  # bug 5213
     found = plans(PUSH, SHEET, cases="name,events.push.at [s],stop\nx,2,9\ny,,9\n")
     assert [settings(plan)["events.push.at"] for plan in found] == [2, 1]
+
+
+def test_a_removed_table_takes_only_its_own_term_from_a_sum(plans):  # bug 5215
+    base = 'tables.t.file = "first.csv"\nconstants.v = "1 m/s"\n'
+    base += 'connections = [{ from = ["t.v", "constants.v"], to = "a.u", factor = [2, 3] }]'
+    (plan,) = plans(base, 'remove = "tables.t"')
+    assert [(each.source, each.conversion) for each in plan.connections] == [("constants.v", (3, 0))]
+
+
+def test_an_input_without_a_unit_is_fed_in_one_throughout_a_batch(plans, tmp_path):  # bug 5216
+    def batch(more):
+        (tmp_path / "si.toml").write_text(CAR + CYCLE.replace("first", "si").replace('"a.u"', f'"a.u"{more}'))
+        return resolve_all(load_all([tmp_path / "car.toml", tmp_path / "si.toml"]), [MODEL])
+
+    plans(CYCLE)
+    with pytest.raises(Refused, match=r'si.toml: a.u declares no unit, and gets "m/s" here but "km/h"'):
+        batch("")
+    assert batch(", factor = 3.6")
+
+
+def test_a_second_table_of_cases_may_head_its_names_otherwise(plans):  # bug 5217
+    cases = "name,a.gain,case,stop\ncold,2,short,3\nhot,4,long,5\n"
+    line = advice(
+        r"line 1: columns 1 and 3 both name cases.* add (labels = .*) to", plans, "", SHEET, cases=cases
+    )
+    assert len(plans("", f"{SHEET}sweep.{line}", cases=cases)) == 2
+    assert plans("", SHEET, cases="name,case,a.gain\ncold,short,2\n")

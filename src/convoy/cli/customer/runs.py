@@ -87,19 +87,21 @@ def rerun(
     """Submit a run or a batch again, with the same tables, model builds and platforms: the same bits."""
     timeout_s = seconds(timeout)
     with Client(profile) as client:
-        runs = client.failed(target, limits=current_models) if failed else client.status(target)
+        runs = client.reached(client.status(target, brief=failed))
+        going = [run for run in runs if run.state not in ENDED]
+        if going and (failed or not current_models):
+            why = "any run may yet fail" if failed else "a rerun needs all its rows"
+            say(f"Nothing is submitted until {target} has ended, as {why}.", err=True)
+            with deadline(timeout_s):
+                client.wait(*going)
+        if failed:  # by its id, as `last` may mean another by now
+            runs = client.failed(runs[0].id if len(runs) == 1 else runs[0].batch, limits=current_models)
         if not runs:
             hint = "" if current_models else " A run that broke a limit would give the same bits again."
             say(f"Nothing was submitted, as no run of {target} failed or was cancelled.{hint}", err=as_json)
             if as_json:
                 print_json({"batch": None, "runs": [], "notes": []})
             return
-        runs = client.reached(runs)
-        going = [run for run in runs if run.state not in ENDED]
-        if going and not current_models:
-            say(f"Nothing is submitted until {target} has ended, as a rerun needs all its rows.", err=True)
-            with deadline(timeout_s):
-                client.wait(*going)
         accepted = client.rerun(runs, current_models=current_models, priority=priority, scouts=not no_scouts)
         _report_batch(client, accepted, wait, timeout_s, as_json)
 

@@ -106,7 +106,7 @@ class Submitting(Following):
 
     def rerun(
         self,
-        target: Target | Sequence[RunStatus],
+        target: Target | Sequence[Target],
         *,
         current_models: bool = False,
         priority: int = 0,
@@ -119,7 +119,10 @@ class Submitting(Following):
         """
         from convoy.scenario.resolve.unresolve import pinned
 
-        runs = self.reached(self.status(target) if isinstance(target, Target) else target)
+        targets = [target] if isinstance(target, Target) else list(target)
+        known = [each for each in targets if isinstance(each, RunStatus)]
+        is_listed = not isinstance(target, Target) and len(known) == len(targets)
+        runs = self.reached(known if is_listed else self.status(*targets))
         going = [run for run in runs if run.state not in ENDED]
         if going and not current_models:
             ended = {run.id: run for run in self.wait(*going)}

@@ -17,6 +17,7 @@ from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import IO
+from weakref import WeakSet
 
 from convoy.client.link.profile import Profile
 from convoy.errors import ConvoyError, Refused, Unavailable
@@ -40,6 +41,12 @@ class OwnHost:
         self._printer: threading.Thread | None = None
         self._hosted: set[Path] = set()
         self._sources: dict[str, Path] = {}  # by a copy's name, for messages
+        _HOSTS.add(self)
+
+    def _disown(self) -> None:
+        """In a forked child, to which the parent's agent would seem dead. It may start its own."""
+        _PARENTS_AGENTS.append(self._agent)
+        self._lock, self._agent, self._printer, self._hosted = threading.Lock(), None, None, set()
 
     @cached_property
     def _credentials(self) -> Credentials:
@@ -170,6 +177,17 @@ class OwnHost:
         agent.stdout.close()
         self._printer.join(1.0)
         self._agent = None
+
+
+def _disown_all() -> None:
+    for host in _HOSTS:
+        host._disown()
+
+
+_HOSTS = WeakSet[OwnHost]()
+_PARENTS_AGENTS: list[object] = []  # kept, as closing their pipes could wait for a thread that no fork copies
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_disown_all)
 
 
 def _print_all(lines: IO[str]) -> None:

@@ -45,7 +45,7 @@ def write(runs: Sequence[RunReport], path: Path) -> None:
         writer(runs, scratch)
 
 
-def _columns(runs: Sequence[RunReport]) -> list[Column]:
+def _columns(runs: Sequence[RunReport], with_parameters_units: bool) -> list[Column]:
     """All of them, under different names."""
     own = [
         Column(key, None, [getattr(run, "label" if key == "verdict" else key) for run in runs])
@@ -53,7 +53,7 @@ def _columns(runs: Sequence[RunReport]) -> list[Column]:
     ]
     if any(run.coupling for run in runs):
         own.append(Column("coupling", None, [run.inexactness or "exact" for run in runs]))
-    parameters = report_columns.parameters(runs, with_units=False)  # programs know them by a sweep's names
+    parameters = report_columns.parameters(runs, with_parameters_units)
     others = report_columns.figures(runs), report_columns.checks(runs), report_columns.warnings(runs)
     named: dict[str, Column] = {}
     for column in itertools.chain(own, parameters, *others):
@@ -67,7 +67,7 @@ def table(runs: Sequence[RunReport]) -> "pa.Table":
     import pyarrow as pa
 
     fields, arrays = [], []
-    for column in _columns(runs):
+    for column in _columns(runs, with_parameters_units=True):
         values, kinds = column.values, {type(value) for value in column.values if value is not None}
         if kinds == {bool}:
             kind = pa.bool_()
@@ -97,7 +97,8 @@ def _write_csv(runs: Sequence[RunReport], path: Path) -> None:
         return re.sub(FORMULA, r"'\1", value) if isinstance(value, str) else value
 
     with path.open("w", encoding="utf-8", newline="") as file:
-        rows = zip(*([column.heading, *column.values] for column in _columns(runs)), strict=True)
+        columns = _columns(runs, with_parameters_units=False)  # programs know them by a sweep's names
+        rows = zip(*([column.heading, *column.values] for column in columns), strict=True)
         csv.writer(file, lineterminator="\n").writerows(map(cell, row) for row in rows)
 
 

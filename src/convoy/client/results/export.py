@@ -85,9 +85,6 @@ def _scalars(result: Exported, batch: pa.RecordBatch) -> Scalars:
 
 def write_csv(path: Path, batches: Iterable[Scalars], manifest: Callable[[], bytes], units: bool) -> None:
     """Neither the file nor the manifest beside it appears before both are written."""
-    import pyarrow.csv
-
-    options = pyarrow.csv.WriteOptions(include_header=False)
     with atomic(path) as scratch:
         with scratch.open("wb") as file:
             names: list[str] = []
@@ -98,11 +95,34 @@ def write_csv(path: Path, batches: Iterable[Scalars], manifest: Callable[[], byt
                     header = io.StringIO()
                     csv.writer(header).writerow(names)
                     file.write(header.getvalue().removesuffix("\r\n").encode() + b"\n")
-                arrays = [_csv_values(variable, values) for _, variable, values in scalars]
-                pyarrow.csv.write_csv(pa.RecordBatch.from_arrays(arrays, names), file, options)
+                file.write(_csv_lines([_csv_values(variable, values) for _, variable, values in scalars]))
         sync_file(scratch)  # a network drive may say only now that it is full
         with atomic(manifest_beside(path)) as beside:
             beside.write_bytes(manifest() + b"\n")
+
+
+def _csv_lines(arrays: list[pa.Array]) -> pa.Buffer:
+    """Arrow's own writer gives a whole float no point, and readers then take its column for integers."""
+    import pyarrow.compute as pc
+
+    def joined(*parts: pa.Array | str, by: str = "", null_handling: str = "emit_null") -> pa.Array:
+        texts = (
+            pa.scalar(each, pa.large_string()) if isinstance(each, str) else each for each in (*parts, by)
+        )
+        return pc.binary_join_element_wise(*texts, null_handling=null_handling)
+
+    cells = []
+    for values in arrays:
+        text = values.cast(pa.large_string())
+        if pa.types.is_floating(values.type):
+            is_whole = pc.ascii_is_decimal(pc.ascii_ltrim(text, "-"))
+            text = pc.if_else(is_whole, joined(text, ".0"), text) if pc.any(is_whole).as_py() else text
+        elif not (pa.types.is_integer(values.type) or pa.types.is_null(values.type)):
+            text = joined('"', pc.replace_substring(text, '"', '""'), '"')
+        cells.append(text)
+    cells[-1] = joined(cells[-1], "\n", null_handling="replace")
+    lines = joined(*cells, by=",", null_handling="replace")
+    return lines.buffers()[2][: pc.sum(pc.binary_length(lines), min_count=0).as_py()]
 
 
 def _csv_values(variable: Variable, values: pa.Array) -> pa.Array:

@@ -10,11 +10,13 @@ from msgspec.structs import asdict
 from numpy.typing import NDArray
 
 from convoy.client.results.columns import Cells
+from convoy.errors import Refused
 from convoy.scenario.model import elements, sized_variables
 from convoy.scenario.model.interface import CELL_BYTES, FLOATS, Interface, Value, Variable
 from convoy.scenario.model.plan import UNCONNECTED, Column, Plan, UnitSpec
 from convoy.scenario.model.within import LOCKSTEP_STEPS
 from convoy.scenario.semantics.wiring import Wire, Wiring, accepted_cells, first_cells, wires_of
+from convoy.text import listed
 
 Steps = NDArray[np.int64]
 
@@ -130,7 +132,16 @@ def _last_rows(wire: Wire, steps: Steps) -> Steps:
 
 def _inlets(interface: Interface, unit: UnitSpec) -> dict[str, Variable]:
     model = sized_variables.fitted(interface, unit.parameters, text_cells=unit.text_cells)
-    return {each.name: each for each in sized_variables.inlets(model)}
+    found = {each.name: each for each in sized_variables.inlets(model)}
+    lacking = {feed.variable for feed in unit.feeds} - found.keys()
+    if any(found[feed.variable].shape for feed in unit.feeds if feed.variable in found):  # by their sizes
+        lacking |= unit.parameters.keys() - {each.name for each in sized_variables.settable(model)}
+    if lacking:
+        raise Refused(
+            f"the inputs of {unit.name} cannot be worked out, as {interface.supplier} no longer publishes "
+            f"{listed(sorted(lacking))}; ask for the result without inputs"
+        )
+    return found
 
 
 def _encode(variable: Variable, value: Value, cells: int) -> bytes:

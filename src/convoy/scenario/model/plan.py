@@ -14,6 +14,7 @@ from convoy.capabilities import Needs
 from convoy.scenario.model.interface import Value, Variable, VariableType
 from convoy.scenario.model.rules import Check, Rules
 from convoy.scenario.model.schedule import Schedule
+from convoy.scenario.model.solvers import Solver
 from convoy.scenario.model.widening import form_of
 from convoy.scenario.model.within import Coupled
 
@@ -322,7 +323,10 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     vehicle_units: dict[str, str] = {}  # as the scenario has them
     builds: tuple[str, ...] = ()  # remarks on those that were not current at its submission
     integrable: tuple[str, ...] = ()  # the units that use their own solvers, and could have Convoy's
-    inlets: tuple[Inlet, ...] = ()  # one for each connection. Plans up to 0.6.0 have none
+    inlets: tuple[Inlet, ...] = ()  # one for each connection. Plans up to 0.7.0 have none
+    solver: Solver = "own"  # the scenario's
+    solvers: dict[str, Solver | None] = {}  # what units chose, where their `UnitSpec.solver` does not show it
+    passed_units: dict[str, str] = {}  # of what an input without a unit gets as it is, by a connection's key
 
 
 class Plan(Struct, frozen=True):

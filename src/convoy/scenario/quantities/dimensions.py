@@ -3,6 +3,7 @@
 So a product of volts and milliamperes is in watts. Whatever could mean two things is refused.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import combinations
@@ -33,6 +34,14 @@ class Quantity(NamedTuple):
     converted_from: str | None = None  # a unit on whose conversion its numbers depend
     is_absolute: bool = False  # a temperature, and no difference of two
     is_plain: bool = False  # it is made of numbers that have no unit
+    # These are NaN where no number would be true.
+    temperatures: float = 0  # how often it holds absolute zero's offset: 1 in a mean, and 0 in a difference
+    shares: float = 0  # its power of units such as %, which have a factor but no dimension
+
+    @property
+    def has_other_zero(self) -> bool:
+        """Whether its 0 may not be that of the unit which it was converted from."""
+        return bool(self.converted_from and self.temperatures)
 
     @property
     def variable(self) -> Variable:
@@ -70,9 +79,45 @@ def resolved(node: Node, find: Find, takes_array: bool = False) -> Quantity:
             f"it mixes an output that declares no unit with a value in {quoted(converted_from)}, which would "
             "be converted; to use its plain number, divide it by its unit, as in motor.speed / '1 rpm'"
         )
-    return _combined(node, parts, converted_from)._replace(
+    found = _combined(node, parts, converted_from)._replace(
         is_absolute=is_absolute and node.kind in ("min", "max"), is_plain=all(each.is_plain for each in parts)
     )
+    if node.kind in _COMPARISONS:
+        return found
+    if shares := _shares(node, parts):  # such a factor outlasts the dimensions that cancel around it
+        found = found._replace(converted_from=next(each.converted_from for each in parts if each.shares))
+    return found._replace(shares=shares, temperatures=_temperatures(node, parts))
+
+
+def _shares(node: Node, parts: Sequence[Quantity]) -> float:
+    first = parts[0].shares
+    match node.kind:
+        case "*" | "/":
+            return first + parts[1].shares * (1 if node.kind == "*" else -1)
+        case "**" | "sqrt":
+            return first * (node.value if node.kind == "**" else 0.5)
+    return _one_of([each.shares for each in parts if not each.is_plain])
+
+
+def _temperatures(node: Node, parts: Sequence[Quantity]) -> float:
+    counts = [each.temperatures for each in parts]
+    numbers = [each.node.value for each in parts if each.is_plain and each.node.kind == "number"]
+    match node.kind:
+        case "+":
+            return sum(counts)
+        case "-":
+            return counts[0] - counts[1]
+        case "min" | "max":
+            return _one_of(counts)
+        case "*" if numbers:
+            return sum(counts) * numbers[0]
+        case "/" if numbers and numbers[0] and parts[1].is_plain:
+            return counts[0] / numbers[0]
+    return math.nan if any(counts) else 0
+
+
+def _one_of(numbers: Sequence[float]) -> float:
+    return math.nan if len(set(numbers)) > 1 else next(iter(numbers), 0)
 
 
 def _combined(node: Node, parts: Sequence[Quantity], converted_from: str | None) -> Quantity:
@@ -122,7 +167,8 @@ def _in_si(node: Node, variable: Variable) -> Quantity:
     if base.offset and is_absolute:
         node = Node("+", (node, Node("number", value=base.offset)))
     powers = {name: power for name, power in zip(measures.DIMENSIONS, base.exponents, strict=True) if power}
-    return Quantity(node, powers, None if node is own else variable.unit, is_absolute)
+    converted_from, shares = None if node is own else variable.unit, int(node is not own and not powers)
+    return Quantity(node, powers, converted_from, is_absolute, temperatures=int(is_absolute), shares=shares)
 
 
 def _product(first: Powers | None, second: Powers | None, exponent: int) -> Powers | None:
@@ -136,7 +182,7 @@ def _product(first: Powers | None, second: Powers | None, exponent: int) -> Powe
 
 def _common(parts: Sequence[Quantity]) -> Powers | None:
     """Of values that are added or compared. Zero is the same in every unit, but for a temperature's."""
-    is_absolute = any(each.is_absolute for each in parts)
+    is_absolute = any(each.is_absolute or each.has_other_zero for each in parts)
     sized = [each for each in parts if each.node != Node("number") or is_absolute] or parts
     known = [each for each in sized if each.powers is not None]
     for pair in combinations(known, 2):

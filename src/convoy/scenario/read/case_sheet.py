@@ -62,14 +62,20 @@ def _is_prose(row: Row, place: int, following: Row | None) -> bool:
     )
 
 
-def refuse_second_names(sheet: Sheet, name_place: int, places: Collection[int]) -> None:
+def refuse_second_names(
+    sheet: Sheet, name_place: int, places: Collection[int], declared: Collection[str]
+) -> None:
     """Right beside the first table, a second one's settings would join the first's cases."""
-    cells = [cell.lower() for cell in sheet.header.cells]
+    cells, labelled = [cell.lower() for cell in sheet.header.cells], set(map(str.lower, declared))
     for place in range(name_place + 1, max(places, default=0)):
-        if cells[place] == cells[name_place] and any(c[place] != c[name_place] for _, c in sheet.rows):
+        is_between = cells[place] in NAME_HEADINGS and min(places) < place
+        is_name = cells[place] == cells[name_place] or (is_between and cells[place] not in labelled)
+        if is_name and any(c[place] != c[name_place] for _, c in sheet.rows):
             raise Refused(
                 f"line {sheet.header.line}: columns {name_place + 1} and {place + 1} both name cases; "
                 "put all cases under one header, or name one table with range"
+                + f".{labels.advice(sheet.header.cells[place])}"
+                * (cells[place] != cells[name_place])
             )
 
 

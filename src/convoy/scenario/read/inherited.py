@@ -20,13 +20,14 @@ def ranged(layers: Sequence[Layer], table: str) -> TableEntry:
 def readings(layers: Sequence[Layer]) -> Iterator[tuple[str, VehicleFile, str]]:
     """For each inherited key that depends on a signal's unit: that, and its writer's file and signal."""
     file = layers[-1].file
-    sources = {id(each.file): {wire.key: wire.source for wire in each.file.connections} for each in layers}
+    sources = {id(each.file): _sources(each.file) for each in layers}
     for wire in (each for each in file.connections if not each.convert):
         numbers: list[Key] = [(key,) for key in ("factor", "offset") if getattr(wire, key) is not None]
         for keys in numbers or [("from", "factor", "offset", "convert")]:
             old = _writer(layers, ("connections", wire.target), *keys)
-            if old is not file and (source := sources[id(old)].get(wire.key)):
-                yield wire.source, old, source
+            if old is not file and (earlier := sources[id(old)].get(wire.target)):
+                place = min(max(wire.term, 1), len(earlier)) - 1  # a sum may have lost or gained terms
+                yield wire.source, old, wire.source if wire.source in earlier else earlier[place]
     for section in ("checks", "figures"):
         rules: dict[str, Check | Figure] = getattr(file, section)
         for name, rule in rules.items():
@@ -35,7 +36,14 @@ def readings(layers: Sequence[Layer]) -> Iterator[tuple[str, VehicleFile, str]]:
             for keys in (*numbers, *others):
                 if (old := _writer(layers, (section, name), *keys)) is not file:
                     pairs = zip(rule.signals(), getattr(old, section)[name].signals(), strict=False)
-                    yield from ((signal, old, earlier) for signal, earlier in pairs)
+                    yield from ((signal, old, then) for signal, then in pairs)
+
+
+def _sources(file: VehicleFile) -> dict[str, list[str]]:
+    found: dict[str, list[str]] = {}
+    for wire in file.connections:
+        found.setdefault(wire.target, []).append(wire.source)
+    return found
 
 
 def _writer(layers: Sequence[Layer], entry: Key, *keys: str) -> VehicleFile:

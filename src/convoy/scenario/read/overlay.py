@@ -11,6 +11,7 @@ import copy
 import re
 import tomllib
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import compress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -124,10 +125,14 @@ def applied(base: Document, changes: Sequence[Change]) -> tuple[Document, set[Ke
     _require_whole_entries(document, before)
     gone = {*before["units"], *before["tables"]} - {*document.get("units", ()), *document.get("tables", ())}
     for section, naming in _NAMED_BY.items():
+        left = (
+            (name, _without(entry, gone) if name in before[section] else entry)
+            for name, entry in document.get(section, {}).items()
+        )
         document[section] = [
             entry if name.startswith("\0") else {naming: name} | entry
-            for name, entry in document.get(section, {}).items()
-            if name not in before[section] or not _touches(entry, gone)
+            for name, entry in left
+            if entry is not None
         ]
     _require_used_constants(document, before[CONSTANTS])
     return document, given | removed
@@ -266,8 +271,18 @@ def _has(entry: Document, key: str) -> bool:
     return key in entry or (key == "signal" and "expression" in entry)
 
 
-def _touches(entry: Document, owners: set[str]) -> bool:
-    return any(str(entry.get(end, "")).partition(".")[0] in owners for end in ("from", "to", "input"))
+def _without(entry: Document, owners: set[str]) -> Document | None:
+    """None if it goes with those units and tables. A sum loses only their terms."""
+
+    def is_gone(signal: object) -> bool:
+        return str(signal).partition(".")[0] in owners
+
+    terms = entry["from"] if isinstance(entry.get("from"), list) else [entry.get("from", "")]
+    stays = [not is_gone(each) for each in terms]
+    if (terms and not any(stays)) or any(is_gone(entry.get(end, "")) for end in ("to", "input")):
+        return None
+    lists = (key for key in ("from", "factor", "offset") if isinstance(entry.get(key), list))
+    return entry | {key: list(compress(entry[key], stays)) for key in lists if len(entry[key]) == len(stays)}
 
 
 def _require_used_constants(document: Document, before: list[str]) -> None:

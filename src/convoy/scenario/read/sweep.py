@@ -313,7 +313,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
         if not entry.range:
             spreadsheet.block_of(sheet, [*columns, *([] if name_place is None else [name_place])])
         if name_place is not None:
-            case_sheet.refuse_second_names(sheet, name_place, columns)
+            case_sheet.refuse_second_names(sheet, name_place, columns, entry.labels)
         whole, sheet = sheet, case_sheet.without_comments(sheet, name_place, columns)
         columns = _with_units(sheet, name_place, columns, keys, entry.units)
         mark = entry.decimal or _decimal_mark(

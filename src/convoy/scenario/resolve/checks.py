@@ -356,7 +356,11 @@ def _expression(
         with at(key):
             if dimensions.has_offset(stated) and not quantity.is_absolute:
                 raise Refused("the expression may be a difference of temperatures; give this in K")
-            if quantity.converted_from and not isinstance(stated, str) and (stated or quantity.is_absolute):
+            if (
+                quantity.converted_from
+                and not isinstance(stated, str)
+                and (stated or quantity.has_other_zero)
+            ):
                 raise Refused(
                     f"values in {quoted(quantity.converted_from)} are converted to SI units here, so give "
                     'this with its unit, as in "20 km/h"'

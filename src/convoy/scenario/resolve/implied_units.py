@@ -1,15 +1,17 @@
-"""The units that a batch's checks and figures imply for outputs that declare none."""
+"""The units that a batch implies for variables that declare none, by what they meet."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
 
 from convoy.errors import Refused
+from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.model.rules import Rules
 from convoy.scenario.quantities import connectors
 from convoy.scenario.quantities.table_columns import table_columns
 from convoy.scenario.resolve.checks import column_name
+from convoy.scenario.resolve.inputs.wiring import Coupling
 from convoy.text import quoted
 
 
@@ -38,11 +40,38 @@ def implied_by(plan: Plan, rules: Rules) -> list[Implied]:
     return found
 
 
+def passed_units(scenario: Scenario, couplings: Mapping[str, Coupling]) -> dict[str, str]:
+    """See `Stated.passed_units`. A rerun on other builds must keep its original's."""
+    found = {
+        key: each.output.unit
+        for key, each in couplings.items()
+        if each.output.unit and not (each.input.unit or each.wire.has_factor or each.wire.to_unit)
+    }
+    for key, first in scenario.passed_units.items():
+        _require_passed(key, found.get(key, first), first, "in the original", "submit its file with a factor")
+    return found
+
+
+def _require_passed(key: str, unit: str, first: str, where: str, remedy: str) -> None:
+    if unit != first and connectors.differ(unit, first):
+        raise Refused(
+            f"{key} declares no unit, and gets {quoted(unit)} here but {quoted(first)} {where}; {remedy}"
+        )
+
+
 class ImpliedUnits:
     """Nothing is converted for such an output, so what it is compared with can be in only one unit."""
 
     def __init__(self) -> None:
         self._seen: dict[tuple[str, str, str], str] = {}  # by build, output, and what that is compared with
+
+    def require_passed_alike(self, plan: Plan) -> None:
+        """Nor is anything converted for such an input, so it can be fed in only one."""
+        builds = {unit.name: unit.sha256 for _, unit in plan.unit_specs()}
+        for key, unit in plan.stated.passed_units.items():
+            first = self._seen.setdefault((builds[key.partition(".")[0]], key, ""), unit)
+            remedy = "give its connection a factor, which may be 1, or use a batch for each"
+            _require_passed(key, unit, first, "elsewhere in the batch", remedy)
 
     def require_one(self, implied: Iterable[Implied]) -> None:
         """Of these and those before them."""

@@ -20,7 +20,7 @@ from convoy.scenario.model.interface import FLOATS, SCOUTS_LOST, Interface, Vari
 from convoy.scenario.model.plan import EDITION, Connection, Group, Heading, Inlet, Plan, Stated, Table
 from convoy.scenario.quantities.table_columns import headings_of, table_columns
 from convoy.scenario.resolve import checks, labels, renumbering, stop_conditions, timing, vehicle_units
-from convoy.scenario.resolve.implied_units import ImpliedUnits, implied_by
+from convoy.scenario.resolve.implied_units import ImpliedUnits, implied_by, passed_units
 from convoy.scenario.resolve.inputs import enumerations, events, first_guesses, mentions, resolutions, wiring
 from convoy.scenario.resolve.inputs.assignment import Assigned, assign
 from convoy.scenario.resolve.inputs.catalogue import Catalogue, Entry
@@ -55,6 +55,7 @@ def resolve_all(
             if scenario.stored is None:  # a rerun repeats what was accepted
                 implied.require_one(implied_by(plans[-1], plans[-1].rules))
                 vehicle_units.require_fed(scenario, plans[-1], catalogue)
+                implied.require_passed_alike(plans[-1])
     return plans
 
 
@@ -247,6 +248,11 @@ def _stated(
         vehicle_units={key: own for key, own in scenario.vehicle_units.items() if key in column_units},
         any_step=tuple(name for name, unit in scenario.units.items() if unit.any_step),
         integrable=tuple(m.name for m in members if m.interface.model_exchange and not m.solver),
+        solver=scenario.solver,
+        solvers={
+            m.name: m.stated.solver for m in members if m.stated.solver != ("convoy" if m.solver else None)
+        },
+        passed_units=scenario.passed_units if scenario.stored else passed_units(scenario, couplings),
         inlets=tuple(Inlet(v.unit, v.type, v.cells, v.shape, v.items) for v in inputs),
     )
     if earlier := scenario.earlier:
@@ -328,17 +334,24 @@ def _compared_with_whole_numbers(
 
 
 def _kept(scenario: Scenario, members: list[Member]) -> set[str] | None:
+    names = [
+        f"{each.name}.{variable.name}"
+        for each in members
+        for variable in each.interface.outputs
+        if variable is not sized_variables.ENDED
+    ]
+    if scenario.stored and (own := scenario.stored.outputs):
+        if withdrawn := sorted(set(own).difference(names)):
+            raise Refused(
+                f"its result has {listed(withdrawn)}, which its supplier no longer publishes; ask for that "
+                "again, or do without it by `convoy rerun --current-models`"
+            )
+        return set(own)
     if scenario.keep is None:
         return None
     with at("keep"):
         if not scenario.keep:
             raise Refused("is empty, so the result would hold nothing; remove it to keep every output")
-        names = [
-            f"{each.name}.{variable.name}"
-            for each in members
-            for variable in each.interface.outputs
-            if variable is not sized_variables.ENDED
-        ]
         kept = patterns.select([each for each in scenario.keep if not _is_of_table(each, scenario)], names)
     known, judged = set(names), [stop.signal for stop in scenario.stops.values()]
     judged += scenario.rules.signals() if scenario.rules else ()

@@ -34,7 +34,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
             any_step=unit.name in stated.any_step,
             needs_stop=unit.needs_stop,
             written={} if current_models else stated.parameters.get(unit.name, {}),
-            solver="convoy" if unit.solver else None,
+            solver=plan.stated.solvers.get(unit.name, "convoy" if unit.solver else None),
             locals=unit.locals,
             solver_version=None if current_models else unit.solver,
         )
@@ -55,6 +55,8 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         stored=None if current_models else _stored(plan, converted),
         events=stated.events,
         vehicle_units=stated.vehicle_units,
+        passed_units=plan.stated.passed_units,
+        solver=plan.stated.solver,
         date=None if current_models else plan.date,
         within=replace(within, version=VERSION) if within and current_models else within,
     )
@@ -70,6 +72,7 @@ def _stored(plan: Plan, converted: set[str]) -> Stored:
         tuple(plan.turns()),
         plan.starts_in_turn,
         earlier=None if plan.edition else plan.stated,
+        outputs=tuple(column.name for column in plan.columns if column.unit in plan.units),
     )
 
 

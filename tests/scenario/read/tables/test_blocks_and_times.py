@@ -400,3 +400,19 @@ def test_a_word_over_a_unit_of_time_is_no_rate(tmp_path, heading):  # bug 2246
 def test_second_times_may_start_alike_in_any_unit(tmp_path, unit, start):  # bug 2746
     with pytest.raises(Refused, match="may hold the times"):
         read(tmp_path, f"time [{unit}],w,Slope X,v\n-100,5,{start},1\n1000,4,10000,7\n2000,6,25000,3")
+
+
+def test_a_heading_that_borrows_its_neighbours_name_may_be_that_ones_times(tmp_path):  # bug 5217
+    csv = "time,w,X_grade,grade\n0,1,-2,10\n1,2,2,20\n2,3,6,30\n4,4,10,40\n"
+    (path := tmp_path / "log.csv").write_text(csv)
+    with pytest.raises(Refused, match='time = "X_grade" and range = "C1:D"'):
+        table_file.read(TableEntry(path), ("grade",))
+    own = table_file.read(TableEntry(path, time="X_grade", time_unit="s", range="C1:D"), ("grade",))
+    assert floats(own.times_s) == [-2, 2, 6, 10]
+
+
+def test_maxima_under_two_rows_may_show_their_time_with_fewer_digits(tmp_path):  # bug 5217
+    csv = "time,v\n0,30\n59.996,10\n60.00,30\n"
+    with pytest.raises(Refused, match=r'line 4: .* add range = "A1:B3" if it is a summary'):
+        read(tmp_path, csv)
+    assert read(tmp_path, csv, range="A1:B3")[1] == [30, 10]

@@ -407,3 +407,11 @@ def test_max_gap_bounds_the_gaps_of_j1939_too(tmp_path):  # bug 802
     assert truck(tmp_path, 0xFEF100, sent, max_gap=3) == {0: 10, 3: 40}
     with pytest.raises(Refused, match="leaves 3 s"):
         truck(tmp_path, 0xFEF100, sent, max_gap=2)
+
+
+def test_a_highest_code_beyond_its_range_is_declared_on_any_bus(tmp_path):  # bug 5217
+    log = tmp_path, message("v : 0|8@1+ (1,-40) [-40|210]"), [(256, [60]), (256, [255])]
+    with pytest.raises(Refused, match=r"beyond the database's range .* add named_values = \[255\]"):
+        by_time(*log)
+    assert by_time(*log, named_gaps=(255,)) == {0: 20}
+    assert by_time(*log, named_values=(255,)) == {0: 20, 1: 215}

@@ -61,7 +61,7 @@ def of_message(frames: Frames, database: Any, message: Any) -> Frames:
 def samples(
     frames: Frames, message: Any, signal: Any, j1939: bool, entry: TableEntry
 ) -> tuple[NDArray[Any], NDArray[Any], NDArray[np.bool_]]:
-    """The times and codes of those of a message's frames that hold the signal, and which are J1939's gaps."""
+    """The times and codes of those of a message's frames that hold the signal, and which are unnamed gaps."""
     if signal.size > 64 or "CanTpFcFrameId" in message.attributes:
         raise Refused(f"is longer than 64 bits, or spread over several frames; {ADVICE}")
     own = message.arbitration_id
@@ -78,7 +78,7 @@ def samples(
         )
         frames = frames.where(np.isin(frames.ids & _ROUTE, sent.ids[:1] & _ROUTE))
     codes = _codes(frames, signal)
-    return frames.times_s, codes, _are_gaps(codes, signal, entry) if j1939 else np.zeros(len(codes), bool)
+    return frames.times_s, codes, (_are_gaps if j1939 else _are_declared_gaps)(codes, signal, entry)
 
 
 def _holding(frames: Frames, message: Any, signal: Any, depth: int) -> Frames:
@@ -127,16 +127,29 @@ def _first_reserved(signal: Any) -> float:
     return (1 << bits) - (2 if bits < 8 else 5 if bits < 12 else 5 << (bits - 8))
 
 
-def _are_gaps(codes: NDArray[Any], signal: Any, entry: TableEntry) -> NDArray[np.bool_]:
-    """Which are reserved codes with no name, and outside the database's range or declared to be gaps."""
+def _highest_codes(codes: NDArray[Any], signal: Any) -> tuple[list[int], list[int]]:
+    """Those that occur, have no name, and that J1939 reserves: inside the database's range, and outside."""
     reserved = np.unique(codes[(codes >= _first_reserved(signal)) & ~np.isin(codes, list(signal.values))])
     lowest, highest = float(signal.min), float(signal.max)
     # A range is often rounded, so it must end over half a code away.
     values, slack = reserved * float(signal.factor) + float(signal.offset), abs(float(signal.factor)) / 2
     inside = (lowest == highest) | ((lowest - slack <= values) & (values <= highest + slack))
-    unnamed = dict.fromkeys(reserved[inside].tolist(), "")
-    gaps = declared.gaps(entry, unnamed, "codes that J1939 reserves, but the database's range includes, and")
-    return np.isin(codes, np.array([*reserved[~inside].tolist(), *gaps], codes.dtype))
+    return reserved[inside].tolist(), reserved[~inside].tolist()
+
+
+def _are_gaps(codes: NDArray[Any], signal: Any, entry: TableEntry) -> NDArray[np.bool_]:
+    """Of J1939: which are reserved, and outside the database's range or declared to be gaps."""
+    inside, outside = _highest_codes(codes, signal)
+    kind = "codes that J1939 reserves, but the database's range includes, and"
+    gaps = declared.gaps(entry, dict.fromkeys(inside, ""), kind)
+    return np.isin(codes, np.array([*outside, *gaps], codes.dtype))
+
+
+def _are_declared_gaps(codes: NDArray[Any], signal: Any, entry: TableEntry) -> NDArray[np.bool_]:
+    """Other buses often mark gaps in the same way, but nothing says so."""
+    _, outside = _highest_codes(codes, signal)
+    gaps = declared.gaps(entry, dict.fromkeys(outside, ""), "codes beyond the database's range")
+    return np.isin(codes, np.array(gaps, codes.dtype))
 
 
 def _of_one_sender(frames: Frames, own: Any, signal: Any, entry: TableEntry) -> Frames:

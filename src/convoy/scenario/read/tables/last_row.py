@@ -27,7 +27,7 @@ def doubt(sheet: Sheet, block: Block, entry: TableEntry, columns: list[Samples])
     changed = [each.values for each in columns if _changes_last(each.values)]
     if not changed:
         return None
-    if times_s[-1] == times_s[-2]:
+    if times_s[-1] == times_s[-2] or _has_rounded_maxima(times_s, changed):
         cause, sample = "repeats the last time with other values, as a row of maxima does", "a jump"
     elif any(_sums_up(times_s, each) for each in changed):
         cause, sample = "holds the sum of the numbers above it", "a sample"
@@ -45,6 +45,18 @@ def doubt(sheet: Sheet, block: Block, entry: TableEntry, columns: list[Samples])
 
 def _changes_last(values: _Floats) -> bool:
     return not np.isnan(values[-1]) and bool(values[-1] != values[-2])
+
+
+def _has_rounded_maxima(times_s: _Floats, changed: list[_Floats]) -> bool:
+    """Under 0 and one other time, a summary may show that time with fewer digits."""
+    before_s, last_s = times_s[-2:].tolist()
+    is_rounded = math.isclose(last_s, before_s, rel_tol=_NEAR) and any(
+        round(before_s, n) == last_s for n in range(9)
+    )
+    are_extremes = all(
+        each[-1] == each[0] for each in changed
+    )  # of two values, as it differs from the second
+    return len(times_s) == 3 and not times_s[0] and is_rounded and are_extremes
 
 
 def _sums_up(times_s: _Floats, values: _Floats) -> bool:

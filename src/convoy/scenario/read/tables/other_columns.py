@@ -40,6 +40,12 @@ def is_no_time(heading: str, unit: str | None) -> bool:
     return has_unit(heading, unit) or any(map(_OTHER.fullmatch, words))
 
 
+def without(heading: str, neighbour: str) -> str:
+    """The heading without the name of the next column, which it may only belong to."""
+    name = re.escape(neighbour.partition("[")[0].strip())
+    return re.sub(rf"(?i)(?<![^\W_]){name}(?![^\W_])", "", heading) if name else heading
+
+
 def has_unit(heading: str, unit: str | None) -> bool:
     """In brackets, or at the end of its name."""
     return bool(unit_words.is_unit(unit or re.split("[_.]", heading)[-1]) or _RATE.search(unit or ""))

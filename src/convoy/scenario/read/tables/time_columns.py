@@ -148,7 +148,7 @@ def may_start_table(
 
     A clock that is headed like `time` must start alike. So must any column that `is_shorter` than the table,
     together with a used one. If it `is_between` other values and used ones, and starts as the times do,
-    only a unit rules times out, and no name.
+    only a unit rules times out, and no name. Nor does the name of its neighbour, as in `X_grade, grade`.
     """
     heading = sheet.header.cells[place]
     start = _number(sheet.rows[0].cells[place], mark)
@@ -156,7 +156,8 @@ def may_start_table(
     if other_columns.is_cost(heading) and name_counts:
         return is_shorter
     has_unit = measures.usual(unit or "") or other_columns.has_unit(heading, unit)
-    if other_columns.is_no_time(heading, unit) and (name_counts or has_unit):  # its cells may say otherwise
+    own = other_columns.without(heading, sheet.header.cells[place + 1]) if is_between else heading
+    if other_columns.is_no_time(own, unit) and (name_counts or has_unit):  # its cells may say otherwise
         return runs_apart(sheet, place, unit, mark, times_s, is_shorter)
     scale = measures.COMMON[measures.of_time(unit or "") or "s"].factor
     numbers, beside_s = [], []

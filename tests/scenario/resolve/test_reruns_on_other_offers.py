@@ -1,0 +1,63 @@
+"""What a stored plan gives once its suppliers offer something else."""
+
+import pytest
+from msgspec.structs import replace
+from support.scenario import interface
+
+from convoy.client.results.inputs import Inputs
+from convoy.errors import Refused
+from convoy.scenario.model.definition import Scenario, Unit, Wire
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.resolve.resolver import resolve
+from convoy.scenario.resolve.unresolve import pinned
+
+V, T = Variable("v", unit="km/h"), Variable("T")
+MODEL = interface("ash/m", inputs=(Variable("u"),), outputs=(V, T))
+CAR = Scenario("car", "car.toml", 1.0, 5.0, {"a": Unit("ash/m"), "b": Unit("ash/m")}, (Wire("a.v", "b.u"),))
+
+
+@pytest.mark.parametrize("keep", [None, ("a.*",)])
+def test_a_rerun_has_its_originals_columns_or_is_refused(keep):  # bug 5218
+    plan = resolve(replace(CAR, keep=keep), [MODEL])
+    assert resolve(pinned(plan), [replace(MODEL, outputs=(V, Variable("new"), T))]).columns == plan.columns
+    with pytest.raises(Refused, match=r"a\.T.*no longer publishes.*--current-models"):
+        resolve(pinned(plan), [replace(MODEL, outputs=(V,))])
+    assert resolve(pinned(plan, current_models=True), [replace(MODEL, outputs=(V,))])
+
+
+@pytest.mark.parametrize("of_scenario", ["own", "convoy"])
+@pytest.mark.parametrize("of_unit", [None, "own", "convoy"])
+def test_on_current_models_it_gets_the_solver_that_its_file_would(of_scenario, of_unit):  # bug 5218
+    def solver(scenario, model):
+        try:
+            return resolve(scenario, [model]).groups[0].spec.units[0].solver
+        except Refused:
+            return None
+
+    car = Scenario("car", "car.toml", 1.0, 5.0, {"a": Unit("ash/m", solver=of_unit)}, solver=of_scenario)
+    kinds = [replace(MODEL, model_exchange=a, own_solver=b) for a, b in ((1, 0), (1, 1), (0, 1))]
+    for first in (each for each in kinds if solver(car, each) is not None):
+        repeated = resolve(pinned(resolve(car, [first])), [first])
+        for today in kinds:
+            assert solver(pinned(repeated, current_models=True), today) == solver(car, today)
+
+
+def test_it_feeds_an_input_without_a_unit_in_the_originals():  # bug 5216
+    plan = resolve(pinned(resolve(CAR, [MODEL])), [MODEL])
+    today = [replace(MODEL, outputs=(replace(V, unit="m/s"), T))]
+    with pytest.raises(Refused, match=r'gets "m/s" here but "km/h" in the original'):
+        resolve(pinned(plan, current_models=True), today)
+    assert resolve(replace(CAR, connections=(Wire("a.v", "b.u", factor=3.6),)), today)
+
+
+def test_an_earlier_releases_inputs_are_right_or_refused():  # bug 5218
+    cells = Variable("u", shape=(2,), cells=2, sized_by=("n",))
+    size = Variable("n", "UInt64", start=2)
+    model = interface("ash/m", inputs=(cells,), outputs=(replace(cells, name="v"),), parameters=(size,))
+    plan = resolve(replace(CAR, units=dict.fromkeys("ab", Unit("ash/m", {"n": 4}))), [model])
+    earlier = replace(plan, stated=replace(plan.stated, inlets=()))
+    fixed = replace(model, inputs=(replace(cells, sized_by=()),), parameters=())
+    assert Inputs(plan, lambda *_: fixed).cells == Inputs(earlier, lambda *_: model).cells == 4
+    for today, name in (fixed, "n"), (replace(model, inputs=()), "u"):
+        with pytest.raises(Refused, match=f"no longer publishes {name};"):
+            Inputs(earlier, lambda *_: today)  # noqa: B023
