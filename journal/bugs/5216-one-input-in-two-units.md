@@ -6,10 +6,10 @@
 
 **Cause.** Only a sweep compared its cases' units.
 
-**Fix.** A plan records the unit that reaches each such input with no factor. A batch that feeds one build's input in two is refused, and so is a rerun on current models that changes it.
+**Fix.** A plan records the units at both ends of each such connection, and of each that has a factor. A batch, or a rerun on current models, is refused if just one end's unit changes while the factor stays.
 
-**What is left.** Nothing can tell whether the one unit is that which the model expects. Plans of 0.7.0 have no such record.
+**What is left.** Nothing can tell whether the one unit is that which the model expects. A variant that is submitted alone may name a model in other units behind its base's factor, as the base's model is never looked up ([5224](5224-another-model-behind-a-factor.md)). Plans of 0.7.0 have no such record.
 
 **Cost.** None.
 
-**Test.** `test_an_input_without_a_unit_is_fed_in_one_throughout_a_batch` and `test_it_feeds_an_input_without_a_unit_in_the_originals`.
+**Test.** `test_an_input_without_a_unit_is_fed_in_one_throughout_a_batch`, `test_one_factor_serves_one_pair_of_units` and `test_it_feeds_an_input_without_a_unit_in_the_originals`.

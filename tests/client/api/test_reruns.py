@@ -1,4 +1,4 @@
-"""Which runs a rerun takes."""
+"""Which runs a rerun takes, and which key a submission."""
 
 from contextlib import nullcontext
 
@@ -7,6 +7,7 @@ from support.front import Cluster, ring
 from support.simulated_client import SimulatedClient
 
 from convoy.cli.customer import runs
+from convoy.errors import Refused
 
 
 @pytest.fixture
@@ -34,3 +35,8 @@ def test_failed_runs_are_chosen_once_all_have_ended(client, monkeypatch):  # bug
     monkeypatch.setattr(client, "failed", lambda id, **_: seen.extend(r.state for r in client.status(id)))
     runs.rerun(batch.batch, failed=True)
     assert seen == ["finished"] * 2
+
+
+def test_an_empty_key_is_refused():  # bug 5223
+    with pytest.raises(Refused, match="--key is empty"):
+        runs.submit([], key="")

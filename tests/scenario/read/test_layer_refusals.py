@@ -1,6 +1,7 @@
 """What a layer leaves in doubt, or could not change, is refused. Each refusal's remedy works."""
 
 import re
+from zipfile import ZipFile
 
 import openpyxl
 import pytest
@@ -261,3 +262,34 @@ def test_a_second_table_of_cases_may_head_its_names_otherwise(plans):  # bug 521
     )
     assert len(plans("", f"{SHEET}sweep.{line}", cases=cases)) == 2
     assert plans("", SHEET, cases="name,case,a.gain\ncold,short,2\n")
+
+
+def test_a_removed_array_takes_its_elements_along(plans):  # bug 5205
+    (plan,) = plans(
+        'units.a.parameters = { map = [1, 2], "map[2]" = 5 }', 'remove = "units.a.parameters.map"'
+    )
+    assert not unit(plan, "a").parameters
+
+
+def test_a_row_of_no_height_is_hidden(plans, tmp_path):  # bug 5223
+    book = openpyxl.Workbook()
+    for row in ("name", "a.gain"), ("x", 1), ("y", 2):
+        book.active.append(row)
+    book.active.row_dimensions[3].height = 7  # openpyxl would leave 0 out
+    book.save(tmp_path / "draft.xlsx")
+    with ZipFile(tmp_path / "draft.xlsx") as draft, ZipFile(tmp_path / "cases.xlsx", "w") as saved:
+        for name in draft.namelist():
+            saved.writestr(name, draft.read(name).replace(b'ht="7"', b'ht="0"'))
+    with pytest.raises(Refused, match="line 3 is hidden"):
+        plans("", 'sweep.cases = "cases.xlsx"')
+
+
+@pytest.mark.xfail(strict=True, reason="bug 5224: the base's model is never looked up")
+def test_a_factor_stays_with_the_model_that_it_was_written_for(tmp_path):
+    units = {"ash/old": "km/h", "ash/new": "m/s"}
+    models = [MODEL, *(interface(name, outputs=(Variable("v", unit=each),)) for name, each in units.items())]
+    (tmp_path / "car.toml").write_text(
+        CAR + 'units.b.model = "ash/old"\n' + FED.format("b.v", ", factor = 0.25")
+    )
+    with pytest.raises(Refused):
+        resolve_all(load_all([tmp_path / "car.toml"], ["units.b.model=ash/new"]), models)

@@ -1,5 +1,7 @@
 """What a stored plan gives once its suppliers offer something else."""
 
+from contextlib import nullcontext
+
 import pytest
 from msgspec.structs import replace
 from support.scenario import interface
@@ -8,7 +10,7 @@ from convoy.client.results.inputs import Inputs
 from convoy.errors import Refused
 from convoy.scenario.model.definition import Scenario, Unit, Wire
 from convoy.scenario.model.interface import Variable
-from convoy.scenario.resolve.resolver import resolve
+from convoy.scenario.resolve.resolver import resolve, resolve_all
 from convoy.scenario.resolve.unresolve import pinned
 
 V, T = Variable("v", unit="km/h"), Variable("T")
@@ -61,3 +63,19 @@ def test_an_earlier_releases_inputs_are_right_or_refused():  # bug 5218
     for today, name in (fixed, "n"), (replace(model, inputs=()), "u"):
         with pytest.raises(Refused, match=f"no longer publishes {name};"):
             Inputs(earlier, lambda *_: today)  # noqa: B023
+
+
+@pytest.mark.parametrize(("gives", "takes"), [("m/s", "m/s"), ("km/h", "mph"), ("m/s", "km/h")])
+def test_one_factor_serves_one_pair_of_units(gives, takes):  # bug 5216
+    def model(name, gives, takes):
+        return interface(name, inputs=(Variable("u", unit=takes),), outputs=(Variable("v", unit=gives),))
+
+    first, car = model("ash/m", "km/h", "m/s"), replace(CAR, connections=(Wire("a.v", "b.u", factor=0.25),))
+    other = replace(car, units=dict.fromkeys("ab", Unit("ash/other")))
+    rerun = pinned(resolve(car, [first]), current_models=True)
+    for batch, offered in (
+        ([car, other], [first, model("ash/other", gives, takes)]),
+        ([rerun], [model("ash/m", gives, takes)]),
+    ):
+        with nullcontext() if takes == "km/h" else pytest.raises(Refused, match=r"b\.u has the same factor"):
+            resolve_all(batch, offered)

@@ -53,6 +53,8 @@ def submit(
     """
     if only_id and as_json:
         raise Refused("give either --id or --json")
+    if key == "":
+        raise Refused("--key is empty, as from a variable that is not set; give a text, or leave it out")
     timeout_s = seconds(timeout)
     with Client(profile) as client:
         scenarios = load_scenarios(files, set=overlays or ())

@@ -193,7 +193,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     mentions: dict[str, tuple[str, ...]] = {}  # as a Series has them, by what a sheet's plain column sets
     followers: dict[str, str] = {}  # by UNIT.PARAMETER: the constant that it follows, if that has no unit
     vehicle_units: dict[str, str] = {}  # of columns and constants that a later layer gives another, or ""
-    passed_units: dict[str, str] = {}  # a repeated plan's: see `plan.Stated`
+    passed_units: dict[str, tuple[str, str]] = {}  # a repeated plan's: see `plan.Stated`
     date: int | None = None  # a repeated plan's, which a broker keeps unless it is too old for a model
     solver: Solver = "own"  # for each unit that can have it, and names none
     within: Within | None = None

@@ -326,7 +326,8 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     inlets: tuple[Inlet, ...] = ()  # one for each connection. Plans up to 0.7.0 have none
     solver: Solver = "own"  # the scenario's
     solvers: dict[str, Solver | None] = {}  # what units chose, where their `UnitSpec.solver` does not show it
-    passed_units: dict[str, str] = {}  # of what an input without a unit gets as it is, by a connection's key
+    # Of both ends, or "", of each connection that has a factor or whose input has no unit. By its key.
+    passed_units: dict[str, tuple[str, str]] = {}
 
 
 class Plan(Struct, frozen=True):

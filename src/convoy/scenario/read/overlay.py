@@ -114,7 +114,8 @@ def applied(base: Document, changes: Sequence[Change]) -> tuple[Document, set[Ke
                 holder, name = _holder(document, key := _key(str(text)))
                 if name not in holder:
                     raise Refused(f"there is no {quoted(name)}{suggestion(name, holder)}")
-                del holder[name]
+                for each in {name, *_parts(holder, key)}:
+                    del holder[each]
                 removed.add(key)
     changes = [part for each in changes if each.key != ("remove",) for part in _spelled_out(document, each)]
     given = {key for key, _ in changes}
@@ -241,14 +242,20 @@ def _assign(document: Document, key: Key, value: object, given: set[Key]) -> Non
         outdated = next((pair - {name} for pair in _RIVALS if name in pair), set())
     elif key[0] == "units" and key[2:] == ("model",) and holder.get(name) != value:
         outdated = {"version"}
-    elif key[0] == "units" and key[2:-1] == ("parameters",):
-        outdated = {other for other in holder if other != name and elements.is_within(other, name)}
     elif key[:-1] == ("resolutions",):
         patterns.make_way(holder, name)
+    else:
+        outdated = _parts(holder, key)
     for other in outdated:
         if (*key[:-1], other) not in given:
             holder.pop(other, None)
     holder[name] = value
+
+
+def _parts(holder: Document, key: Key) -> set[str]:
+    """The other parameters that name elements of this one."""
+    names = holder.keys() - {key[-1]} if key[0] == "units" and key[2:-1] == ("parameters",) else ()
+    return {name for name in names if elements.is_within(name, key[-1])}
 
 
 def _require_whole_entries(document: Document, before: dict[str, list[str]]) -> None:

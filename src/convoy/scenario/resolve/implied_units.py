@@ -1,6 +1,6 @@
 """The units that a batch implies for variables that declare none, by what they meet."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 
 from msgspec import Struct
 
@@ -13,6 +13,8 @@ from convoy.scenario.quantities.table_columns import table_columns
 from convoy.scenario.resolve.checks import column_name
 from convoy.scenario.resolve.inputs.wiring import Coupling
 from convoy.text import quoted
+
+Ends = tuple[str, str]
 
 
 class Implied(Struct, frozen=True, array_like=True):
@@ -40,22 +42,30 @@ def implied_by(plan: Plan, rules: Rules) -> list[Implied]:
     return found
 
 
-def passed_units(scenario: Scenario, couplings: Mapping[str, Coupling]) -> dict[str, str]:
+def passed_units(scenario: Scenario, couplings: Mapping[str, Coupling]) -> dict[str, Ends]:
     """See `Stated.passed_units`. A rerun on other builds must keep its original's."""
     found = {
-        key: each.output.unit
+        key: (each.output.unit or "", each.input.unit or "")
         for key, each in couplings.items()
-        if each.output.unit and not (each.input.unit or each.wire.has_factor or each.wire.to_unit)
+        if (each.wire.has_factor and (each.output.unit or each.input.unit))
+        or (each.output.unit and not (each.input.unit or each.wire.to_unit))
     }
     for key, first in scenario.passed_units.items():
-        _require_passed(key, found.get(key, first), first, "in the original", "submit its file with a factor")
+        _require_alike(
+            key, found.get(key, first), first, "in the original; submit its file with a factor to suit"
+        )
     return found
 
 
-def _require_passed(key: str, unit: str, first: str, where: str, remedy: str) -> None:
-    if unit != first and connectors.differ(unit, first):
+def _require_alike(key: str, ends: Ends, first: Ends, where: str) -> None:
+    """If both ends have changed, they may have done so together."""
+    changed = [bool(a and b and a != b and connectors.differ(a, b)) for a, b in zip(ends, first, strict=True)]
+    if changed == [True, False]:
+        what = "has the same factor" if ends[1] else "declares no unit"
+        raise Refused(f"{key} {what}, and gets {quoted(ends[0])} here but {quoted(first[0])} {where}")
+    if changed == [False, True]:
         raise Refused(
-            f"{key} declares no unit, and gets {quoted(unit)} here but {quoted(first)} {where}; {remedy}"
+            f"{key} has the same factor, and is in {quoted(ends[1])} here but {quoted(first[1])} {where}"
         )
 
 
@@ -64,14 +74,16 @@ class ImpliedUnits:
 
     def __init__(self) -> None:
         self._seen: dict[tuple[str, str, str], str] = {}  # by build, output, and what that is compared with
+        self._passed: dict[Hashable, Ends] = {}
 
     def require_passed_alike(self, plan: Plan) -> None:
-        """Nor is anything converted for such an input, so it can be fed in only one."""
+        """Nor is anything converted for such an input, and a factor suits only one pair of units."""
         builds = {unit.name: unit.sha256 for _, unit in plan.unit_specs()}
-        for key, unit in plan.stated.passed_units.items():
-            first = self._seen.setdefault((builds[key.partition(".")[0]], key, ""), unit)
-            remedy = "give its connection a factor, which may be 1, or use a batch for each"
-            _require_passed(key, unit, first, "elsewhere in the batch", remedy)
+        where = "elsewhere in the batch; give each the factor that suits it, or use a batch for each"
+        for each in plan.connections:
+            if ends := plan.stated.passed_units.get(each.key):
+                use = each.key, each.conversion, each.source if ends[1] else builds[each.units[1]]
+                _require_alike(each.key, ends, self._passed.setdefault(use, ends), where)
 
     def require_one(self, implied: Iterable[Implied]) -> None:
         """Of these and those before them."""

@@ -111,7 +111,7 @@ class Workbook:
             for tag, attributes in _elements(source, "mergeCell", "sheetCalcPr", "row"):
                 if tag == "row":
                     line = int(attributes.get("r", line + 1))
-                    if attributes.get("hidden") in _TRUE:
+                    if attributes.get("hidden") in _TRUE or float(attributes.get("ht", 1)) == 0:
                         self.hidden_lines.add(line)
                 if tag == "mergeCell":
                     blocks.append(_block(attributes["ref"]))
