@@ -299,6 +299,34 @@ def test_events_that_repeat_for_good_fail_the_run_after_few_evaluations(start):
     assert group.failure.kind == "chatter"
 
 
+def test_the_twist_between_two_shafts_survives_their_turning(start):
+    shafts = {"states": 2, "start": "x[1] = 0.0123;", "slopes": "dx[0] = dx[1] = u;", "y2": "x[1]"}
+    first, second = run(start(60.0, **shafts), [100 * math.pi] * 60)
+    assert first[-1] > 1e6 and second - first == pytest.approx(0.0123, abs=1.1e-5)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 5166: a pulse can lie within one substep")
+def test_a_pulse_whose_indicator_only_jumps_is_seen(start):
+    inside = "fabs(t - 1.3) < 0.05"
+    pulse = {
+        "crossings": f"z[0] = {inside} ? 1 : -1;",
+        "event": f"m.mode = {inside};",
+        "slopes": "dx[0] = m.mode;",
+    }
+    assert run(start(1.0, states=1, indicators=1, **pulse), [0] * 2)[0][-1] == pytest.approx(0.1)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 5167: such an event shows only once the model is past it")
+def test_an_assertion_sees_no_point_beyond_the_event_of_a_lagging_indicator(start):
+    pump = {
+        "slopes": "dx[0] = !m.mode;",
+        "crossings": "z[0] = m.held[0] > 1.3 ? 1 : -1;",
+        "event": "m.mode = x[0] > 1.3;",
+    }
+    group = start(1.0, states=1, indicators=1, **pump, **lazy("if ((m.held[0] = x[0]) > 1.5) return ERROR;"))
+    assert run(group, [0] * 3)[0][-1] == pytest.approx(1.3)
+
+
 @pytest.mark.parametrize(("kind", "told"), [("fixed", 0.2), ("tunable", 0.2), ("constant", 0)])
 def test_a_clock_is_told_its_interval_unless_that_is_constant(start, kind, told):
     clock = var(
@@ -325,3 +353,15 @@ def test_an_indicator_that_is_only_noise_does_not_stall_a_step(start):
     model = {"slopes": "dx[0] = 1;", "crossings": "z[0] = fmod(t * 0x1p30, 1) ? 1 : -1;"}
     y, calls = run(start(1.0, states=1, indicators=1, **model), [0] * 2)
     assert y.tolist() == [1, 2] and calls[-1] < 10_000
+
+
+@pytest.mark.heavy
+def test_a_jacobian_just_under_the_limit_of_entries_is_taken(start):
+    """Fifty modules of 395 states, which all depend on each other: 7.8 million entries."""
+    slopes = """for (int first = 0; first < N; first += 395) {
+        double sum = 0;
+        for (int i = first; i < first + 395; i++) sum += x[i];
+        for (int i = first; i < first + 395; i++) dx[i] = -0.004 * sum;
+    }"""
+    y, _ = run(start(1.0, fmi=3, states=50 * 395, start="EACH x[i] = 1;", slopes=slopes), [0])
+    assert y[0] == pytest.approx(math.exp(-1.58), abs=1e-4)

@@ -279,10 +279,12 @@ bool solver_step(Solver *s, double start) {
 }
 
 /* To `digits` decimal digits or one more, and never coarser than to a whole number. So a value that somebody typed, such
- * as a limit of 0.1, stays what it is. */
+ * as a limit of 0.1, stays what it is. A large value keeps the tolerance's decimals, as far as it has room: another unit
+ * may take the small difference of two, such as the twist between two shafts that have turned for an hour. */
 static int decimals_for(double x, int digits) {
     int binary_exponent = (int)(bits_of_double(x) >> 52 & 0x7ff) - 1023;
-    int decimals = digits - 1 - (binary_exponent * 1233 >> 12); /* 1233 / 4096 is log10(2) */
+    int whole_digits = 1 + (binary_exponent * 1233 >> 12); /* 1233 / 4096 is log10(2) */
+    int decimals = larger(digits - whole_digits, smaller(digits - SPARE_DIGITS, ROOMY_DIGITS - whole_digits));
     return decimals < 0 ? 0 : decimals <= MOST_DECIMALS ? decimals : ALL_DECIMALS;
 }
 

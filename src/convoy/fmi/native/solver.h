@@ -16,6 +16,7 @@
 #include "sparse.h"
 
 enum { STAGES = 4, MOST_STATES = 20000, MOST_INDICATORS = 1 << 20 };
+enum { SPARE_DIGITS = 3, ROOMY_DIGITS = 13 }; /* an output keeps so many beyond the tolerance's, and has room for so many */
 
 #define INNER_SHARE 0.87173304301691801 /* of a substep, at which its second stage lies */
 

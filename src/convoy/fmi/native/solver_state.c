@@ -4,7 +4,7 @@
 #include "solver.h"
 
 static const double DEFAULT_TOLERANCE = 1e-5;
-enum { FIRST_LEVEL = 10, SPARE_DIGITS = 3 };
+enum { FIRST_LEVEL = 10 };
 
 /* The description has four Int32: the numbers of states, indicators, references and declarations. Those declarations
  * follow, and then twice as many references. */
