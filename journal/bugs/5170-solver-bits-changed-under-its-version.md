@@ -10,3 +10,5 @@ Found by a tester of the operator's tools.
 **Cost.** Runs with Convoy's solver do not outlast this upgrade.
 
 **Test.** `tests/master/test_retired_solver.py`.
+On a real upgrade from 0.7.0, a run paused at step 10,870 failed so with all its rows, and the rerun was refused.
+The tester's script asks for that run to finish, which would need version 1 to be kept.
