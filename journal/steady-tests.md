@@ -109,3 +109,18 @@ Reading tests had not stopped single failures, so we ran all but the simulators 
 Run as an ordinary user on two cores, it had done 230 of 9,400 tests after 50 minutes, the longest first. All would have taken about four hours. One of those had failed, and we stopped it without learning which.
 So it now leaves files that take 30 s or more to `make test-all`, which CI runs. That keeps 6,100 tests, with few real fleets among them, and passed in 18 minutes. The slow files have still not passed as an ordinary user.
 Its first run found that ten tests needed a later Python than Debian 12's.
+
+## Three refusals in a row
+
+Each was for another test, and about four full runs in ten failed. Running CI again proves little at that rate, so we closed the kinds, and went hunting.
+
+| Change | Why |
+| --- | --- |
+| One worker for two cores, and the simulators end before the other tests begin | A fleet needs about two cores. Scouts run at the lowest priority, as the simulators did, so the two competed. |
+| One loop for all waits, which raises | 51 calls ignored a result that could mean "the run has ended". |
+| Each wait reports if it used over a third of its limit | It shows a flake before that fails. The first hunt listed eight, among them a host's start at 95%. |
+| `make hunt`: crowded cores, random stops, shorter busy loops | One pass over 2,661 tests took 29 minutes on 11 cores. |
+
+That pass failed 23 tests. Thirteen were our own changes to the harness, and four rightly saw a stop. One was a bug of the product ([5001](bugs/5001-a-short-write-cut-a-commands-output.md)), one of the gate ([5003](bugs/5003-a-takeover-before-the-gate.md)), and [the other four](bugs/5005-tests-that-assumed-a-state.md) are mended or listed.
+
+A wrong guess: we first gave each call of `own_addresses` an address of its own. But a host dials only private addresses near those of its file, so it could not move to a recovered cluster.
