@@ -1,5 +1,6 @@
 """Loops that are lent to native code give the same rows at the same pace, with no Python for a step."""
 
+import dataclasses
 from random import Random
 
 import pytest
@@ -11,6 +12,7 @@ from convoy.master import slack
 from convoy.master.exact import marks
 from convoy.master.lockstep import Lockstep
 from convoy.master.run import Run
+from convoy.master.surroundings import Clock
 from convoy.scenario.model.definition import Wire
 from convoy.scenario.resolve.resolver import resolve
 from convoy.wire._native import digest
@@ -154,3 +156,19 @@ def test_only_a_group_outside_the_slowest_cycle_has_time_to_spare():
     with_a_pair = replace(ring, connections=(*ring.connections, Wire("u3.x", "u2.b", 1)))
     assert patience_ms(with_a_pair, 20, 40, 100, 100) == [40, 31, 3, 3]
     assert patience_ms(with_a_pair, 2, 2, 8, 8) == [0, 0, 0, 0]
+
+
+def test_a_busy_broker_sees_an_open_models_rows_often_enough_to_tell_an_outage(monkeypatch):  # bug 5062
+    def as_if_busy(clock, *arguments, review_gap_s=Clock.review_gap_s):
+        return review_gap_s(dataclasses.replace(clock, running=32), *arguments)
+
+    monkeypatch.setattr(Clock, "review_gap_s", as_if_busy)
+    monkeypatch.setattr(Host, "is_open", True)
+    world = world_of()
+    log = world.submit(toys.ring(SUPPLIERS, 100_000), scouts=False)
+    world.run(5)
+    run, silences_s = world.masters._runs[log.job.id], []
+    for _ in range(40):
+        world.run(0.1)
+        silences_s += [world.now_s - slot.waits.heard_s for slot in run.roster.slots if run.is_lent]
+    assert silences_s and max(silences_s) < 0.4

@@ -267,10 +267,10 @@ class Run:
                 self._tend(reviews)
                 self._lend()
             if reviews or self.is_lent:
-                # An open model's waits are seen only from review to review; see `ageing`.
+                is_open = any(slot.working and slot.working.apart_s for slot in self.roster.slots)
                 is_pure = not any(slot.is_impure for slot in self.roster.slots)
                 calm_s = (clock.now_s - self._troubled_s) * is_pure
-                self._review_s = clock.now_s + clock.review_gap_s(self.is_lent, calm_s)
+                self._review_s = clock.now_s + clock.review_gap_s(self.is_lent, calm_s, is_open)
 
     @property
     def is_lent(self) -> bool:

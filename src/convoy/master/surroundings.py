@@ -18,6 +18,7 @@ _MANY_RUNS, _REVIEW_GAP_S = 32, 0.5  # in lockstep, a review at each shift would
 _LOAN_S_A_RUN = 0.05  # so 20 recalls a second, until that would delay saving
 _LONG_LOAN_S, _LONGEST_LOAN_S = 1.5, 3.0
 _CALM_SHARE = 0.1
+_OPEN_LOAN_S = 0.2  # an open model's waits are seen only from recall to recall; see `ageing`
 
 
 @dataclass(slots=True)
@@ -35,14 +36,15 @@ class Clock:
     def unix_s(self) -> float:
         return self.now_s + self.unix_offset_s
 
-    def review_gap_s(self, is_lent: bool, calm_s: float) -> float:
+    def review_gap_s(self, is_lent: bool, calm_s: float, is_open: bool) -> float:
         """Between two reviews of a run whose copies all work. Each recalls its loops; see `lockstep`.
 
         Its rows are saved one or two gaps late, so the longest are for runs that have long been `calm`.
         """
         longest_s = min(max(_CALM_SHARE * calm_s, _LONG_LOAN_S), _LONGEST_LOAN_S)
         loan_s = min(self.running * _LOAN_S_A_RUN, longest_s) if is_lent else 0.0
-        return max(loan_s, _REVIEW_GAP_S if self.running >= _MANY_RUNS else 0.0)
+        gap_s = max(loan_s, _REVIEW_GAP_S if self.running >= _MANY_RUNS else 0.0)
+        return min(gap_s, _OPEN_LOAN_S) if is_lent and is_open else gap_s
 
 
 @dataclass(slots=True, frozen=True)

@@ -44,6 +44,7 @@ def convert(source: Declared, description: Description, text_bytes: int) -> Vari
         tunable=source.causality == "parameter" and source.get("variability") == "tunable",
         local=source.causality == "local",
         nominal=_nominal(source) if kind == "Float64" and source.causality == "output" else None,
+        discrete=kind == "Float64" and source.causality in ("input", "output") and not source.is_continuous,
     )
 
 

@@ -79,6 +79,7 @@ class Variable(Struct, frozen=True, omit_defaults=True, gc=False):
     alias_group: int = 0  # shared by the names of one input or parameter. A name would show a hidden one.
     private: bool = False  # it has a start value, for each element, which its owner does not publish
     nominal: float | None = None  # of a Float64 output: the size of its usual values
+    discrete: bool = False  # a Float64 input or output that is declared to change only in jumps
 
     @property
     def identity(self) -> str | int:

@@ -20,6 +20,7 @@ void note_extents(Relaxation *r, Size step) {
     for (Signal *signal = r->signals; signal < r->signals + r->signal_count; signal++) {
         double value = widened(&signal->reading, *row++);
         if (isfinite(value)) signal->low = smaller(signal->low, value), signal->high = larger(signal->high, value);
+        else signal->last_gap = step;
     }
 }
 
@@ -33,7 +34,8 @@ void note_trends(Relaxation *r) {
             double change = as_double(row_of(r, r->gave, step)[s]) - as_double(row_of(r, r->gave, step - PIECE_STEPS)[s]);
             sum += change * change;
         }
-        r->signals[s].trend = isfinite(sum) ? sqrt(sum / (PIECE_STEPS * CHANGE_ROWS)) : 0;
+        bool has_gap = r->signals[s].last_gap > Py_MAX(newest - TREND_STEPS, 0); /* D counts no change across one */
+        r->signals[s].trend = isfinite(sum) && !has_gap ? sqrt(sum / (PIECE_STEPS * CHANGE_ROWS)) : 0;
     }
 }
 

@@ -21,6 +21,7 @@ typedef struct {
     Conversion reading; /* only its form counts */
     double nominal;
     double low, high;   /* of its accepted rows */
+    Size last_gap;      /* the last accepted step in which it was not finite, or 0 */
     double trend;       /* see note_trends in judge.c */
     double least, most; /* also of the guesses in the window... */
     double scale;       /* ...and the distance between those, or more */

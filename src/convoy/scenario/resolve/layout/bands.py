@@ -39,7 +39,8 @@ def pinned(within: Within, layout: Layout, couplings: Iterable[Coupling]) -> Cou
             for cell in range(first + each.source.cell, first + each.source.cell + each.input.cells):
                 signals[producer, cell] = Signal(producer, cell, each.output.type, each.output.nominal or 1.0)
                 # A sum is exact, as its terms' bands would add up. It may share a cell with another input.
-                if each.input.type != "Float64" or each.wire.term:
+                is_discrete = each.output.discrete or each.input.discrete or each.input.tunable
+                if each.input.type != "Float64" or each.wire.term or is_discrete:
                     narrowed.add((each.consumer, producer, cell))
     banded = tuple(
         (index, cell)
