@@ -221,17 +221,18 @@ def test_vouching_ends_the_wait_for_a_dead_member_unless_the_disk_is_known_to_be
     cluster.expect_everything(LOG, "abc")
 
 
-def test_a_rebuilt_log_has_only_what_its_keeper_knew_to_be_saved_and_outranks_any_epoch_of_the_lost():
+def test_a_rebuilt_log_has_all_that_its_keeper_held_and_outranks_any_epoch_of_the_lost():
     cluster = founded(least_copies=1)
     master = cluster.master(LOG)
     saved = cluster[master].read_from(LOG, 1, 1 << 20)
     cluster.kill(set("abc") - {master})
     cluster.append(master, LOG)
     cluster.clock.run(5)
+    assert cluster[master].read_from(LOG, 1, 1 << 20) == saved
     for _ in range(2):
         cluster[master].rebuild(LOG, 1)
         cluster.clock.run(1)
-        assert cluster[master].read_from(LOG, 1, 1 << 20) == saved
+        assert cluster[master].read_from(LOG, 1, 1 << 20)[:-1] == saved
     assert cluster.users[master].epochs[LOG] == ERA_EPOCHS
     cluster.save(LOG)
 

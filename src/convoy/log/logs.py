@@ -43,8 +43,8 @@ class Copy(NamedTuple):
     position: Position = START  # of its last record
     saved: Position = START  # of the last that it knows to be saved
     owed: Position = START  # it gives no sure vote to a copy that has less
-    has_saved_job: bool = False
-    has_ended: bool = False  # its end is saved
+    has_job: bool = False  # these two are among its records, saved or not
+    has_end: bool = False
     has_forgotten: bool = False  # its disk was empty or old, and it has no vote in this log yet
 
 
@@ -278,7 +278,8 @@ class Logs(Engine):
             return Copy(deleted=state.is_deleted(log), has_forgotten=state.ledger.forgetful)
         members = replica.members.everyone if replica.members else ()
         settled = state.name in members and replica.settled_members is not None
-        has_records = self.ended(log) or bool(state.reader.find_last(log, Kind.JOB, replica.head.length))
+        has_job = bool(state.reader.find_last(log, Kind.JOB, replica.head.length))
+        has_records = has_job or self.ended(log)
         has_vote = not state.ledger.forgetful or (replica.members and self._merge.recovered(replica.members))
         return Copy(
             members,
@@ -288,8 +289,8 @@ class Logs(Engine):
             position=replica.position,
             saved=self.saved_position(log),
             owed=max(replica.head.floor, replica.head.known),
-            has_saved_job=bool(self.last_index(log, Kind.JOB)),
-            has_ended=self.ended(log),
+            has_job=has_job,
+            has_end=bool(replica.head.end),
             has_forgotten=not has_vote,
         )
 
@@ -304,7 +305,9 @@ class Logs(Engine):
             state.outbox.store(log, None)
 
     def rebuild(self, log: str, number: int) -> None:
-        """Makes this broker the only member of a run's log, with just the records that it knows to be saved.
+        """Makes this broker the only member of a run's log, with all the records that it holds.
+
+        Clients may have seen even those that it does not know to be saved, as a follower hears that last.
 
         Call it on one broker alone, once the log's lost members are shut out for good. `number` must be
         higher than at any earlier rebuilding of the log. Repeating a call does nothing.
@@ -316,7 +319,6 @@ class Logs(Engine):
             return
         replica = state.replicas[log]
         self._elections.promise(replica, epoch)
-        replica.cut(replica.head.saved + 1)
         replica.head.floor = replica.head.known = START
         self._replication.take_over(replica, epoch, Members((state.name,)))
         self._elections.review(replica)

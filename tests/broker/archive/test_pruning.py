@@ -157,6 +157,17 @@ def test_a_listing_that_answers_200_with_an_error_never_reads_as_empty(spoils): 
         assert not pruning.prune([shelf], lambda: answer)[0].error and server.objects == kept
 
 
+def test_a_keep_that_0_7_has_marked_is_known():  # bug 5279
+    cluster = ArchivingCluster()
+    kept, gone = (batch_of(archived(cluster, [ring(1)])) for _ in range(2))
+    cluster.demand(rq.Keep(kept))
+    cluster.demand(rq.Delete(gone))
+    cluster.shelves()[0].add_marks([f"{kept}.keep-1"])
+    assert cluster.prune()[0].deleted == [gone]
+    cluster.shelves()[0].add_marks([f"{kept}.keep-3"])
+    assert cluster.prune()[0].unknown == [f"kept/{kept}.keep-3"]
+
+
 def test_an_old_folder_that_lists_no_file_is_reported_and_stops_nothing():
     """SeaweedFS keeps the folder of a pruned batch, and that looks just like a listing that failed."""
     batch, key = "b0000000001", f"b0000000001/rows-{'0' * 64}.zip"

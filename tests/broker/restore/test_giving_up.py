@@ -8,9 +8,15 @@ from support.giving_up import LOST, STEPS, give_up, lose, successor_of, with_a_r
 from support.restores import cut
 
 from convoy.broker.runs import successors
+from convoy.broker.runs.log_copy import LogCopy
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
+
+
+def held_by(machine, run):
+    replica = machine.logs._state.replicas[run]
+    return replica.head, replica.record
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -19,8 +25,12 @@ def test_the_rows_that_are_left_stay_readable_and_a_new_run_goes_on_from_them(ho
     cluster, run, survivor = with_a_run_on_the_lost(seed)
     right = toys.lockstep(ring(STEPS))
     lose(cluster, how)
-    kept = cluster[survivor].logs.last_mark(run, Kind.ROWS)
-    assert cluster.status([run], "b1")[0].state == "stalled" and 0 < kept < STEPS
+    kept = LogCopy(*held_by(cluster[survivor], run)).served_step
+    assert cluster.status([run], "b1")[0].state == "stalled" and kept > 0
+    if kept == STEPS:  # its master has survived, and gone on to the end without saving
+        give_up(cluster)
+        assert cluster.finish([run])[0].state == "finished" and cluster.rows(run) == right
+        return
     preview = cluster.demand(admin.GiveUp(LOST), "b1", OPERATOR).text
     assert run in preview and "Nothing was changed" in preview
     cluster.run(5)
@@ -31,7 +41,7 @@ def test_the_rows_that_are_left_stay_readable_and_a_new_run_goes_on_from_them(ho
     new = successor_of(cluster, run)
     cluster.run(5)
     rows = cluster.rows(run)
-    assert rows and rows == right[: len(rows)] and len(rows) <= kept + 1
+    assert rows and rows == right[: len(rows)] and len(rows) == kept + 1
     assert cluster.rows(new) == rows, "no host has computed anything since"
     cut(cluster, cluster.hosts, False)
     assert cluster.finish([new])[0].state == "finished" and cluster.rows(new) == right
@@ -56,7 +66,7 @@ def test_a_finished_run_stays_finished_and_gets_its_replicas_back():
     assert not cluster["b1"].broker.cluster.directory.successors
 
 
-def test_an_end_that_the_survivor_holds_but_does_not_know_to_be_saved_finishes_nothing():
+def test_an_end_that_the_survivor_holds_but_does_not_know_to_be_saved_stands():  # bug 5278
     cluster, run, survivor = with_a_run_on_the_lost(steps=40, after_s=0)
     replica = cluster[survivor].logs._state.replicas[run]
     assert cluster.clock.run_until(lambda: replica.head.end, 60, 0.0001) and not cluster[survivor].logs.ended(
@@ -66,8 +76,37 @@ def test_an_end_that_the_survivor_holds_but_does_not_know_to_be_saved_finishes_n
     lose(cluster)
     assert not cluster[survivor].logs.ended(run)
     give_up(cluster)
-    new = successor_of(cluster, run)
-    assert cluster.finish([new])[0].state == "finished" and cluster.rows(new) == toys.lockstep(ring(40))
+    assert cluster.finish([run])[0].state == "finished" and cluster.rows(run) == toys.lockstep(ring(40))
+    assert run not in cluster["b1"].broker.cluster.directory.successors
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_rows_that_were_shown_stay_if_the_survivor_holds_them(seed):  # bug 5278
+    cluster, run, survivor = with_a_run_on_the_lost(seed)
+    if cluster[survivor].logs.leads(run):
+        cluster[survivor].kill()
+        cluster.run(2)
+        cluster[survivor].boot()
+        cluster.run(1)
+
+    def shown(names):
+        return max(cluster[name].logs.last_mark(run, Kind.ROWS) for name in names)
+
+    replica = cluster[survivor].logs._state.replicas[run]
+
+    def is_last_to_hear():
+        is_whole = all(cluster[name].logs.copy_of(run).position == replica.position for name in LOST)
+        return is_whole and not replica.unwritten and shown(LOST) > shown([survivor])
+
+    assert cluster.clock.run_until(is_last_to_hear, 10, 0.0001)
+    step = shown(LOST)
+    cluster.network.cut(LOST, [survivor])
+    lose(cluster)
+    assert shown([survivor]) < step
+    give_up(cluster)
+    new, right = successor_of(cluster, run), toys.lockstep(ring(STEPS))
+    assert cluster.rows(run) == right[: step + 1]
+    assert cluster.finish([new])[0].state == "finished" and cluster.rows(new) == right
 
 
 def test_a_new_master_goes_on_copying_where_the_last_one_stopped(monkeypatch):

@@ -71,7 +71,7 @@ def _unknown(own: Iterable[str], marks: set[str], answer: Archives) -> list[str]
     # A tombstone of a run or of rows says nothing new once its whole batch is deleted.
     news = (
         mark
-        for mark in marks.difference(due, answer.keep_marks)
+        for mark in marks.difference(due, answer.keep_marks, map(keep_marks.unstamped, answer.keep_marks))
         if keep_marks.is_one(mark) or ((batch := split(mark.removesuffix(".rows"))[0]) and batch not in due)
     )
     return sorted([*set(own).difference(answer.batches), *map(path_of, news)])

@@ -48,6 +48,11 @@ def is_one(name: str) -> bool:
     return any(form.fullmatch(name) for form in (_KEEP, _RETENTION, _EXPIRY))
 
 
+def unstamped(mark: str) -> str:
+    """A keep's mark as 0.7.0 named it. Any other is unchanged."""
+    return f"{found[1]}.keep-{found[2]}" if (found := _KEEP.fullmatch(mark)) else mark
+
+
 def kept(marks: Iterable[str]) -> set[str]:
     """The batches whose last change begins a keep."""
     changes = sorted((found[1], int(found[2])) for found in map(_KEEP.fullmatch, marks) if found)

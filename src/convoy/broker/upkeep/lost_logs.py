@@ -1,8 +1,8 @@
 """Runs' logs whose majority was on brokers that an operator has given up. The directory itself is sound.
 
 Those brokers are shut out first, so the copies that are left can no longer grow. The directory then names one
-keeper for each log: the broker that knows the most of it to be saved. That one drops the rest of its copy,
-and becomes the only member, until the log is replicated like any other that is misplaced.
+keeper for each log: the broker whose copy has the highest epoch and index. That one becomes the only member,
+until the log is replicated like any other that is misplaced.
 
 Clients may have been shown more than the keeper has, so a run whose end it lacks cannot go on under its id.
 It is ended as failed, with its rows readable, and `runs.successors` starts a new run from those.
@@ -49,19 +49,19 @@ def _is_lost(directory: Directory, lost: Set[str], log: str, copies: Copies) -> 
 
 
 def _keeper(copies: Copies) -> tuple[str, Copy]:
-    """Saved records are the same in every copy, so the one with the most has all that the others can show."""
-    return max(sorted(copies.items()), key=lambda each: (each[1].saved, each[1].position))
+    """As in an election: it has every record that another copy knows to be saved."""
+    return max(sorted(copies.items()), key=lambda each: (each[1].position, each[1].saved))
 
 
 def _is_cut_short(directory: Directory, log: str, copies: Copies) -> bool:
     """A run that has not been opened has saved nothing, and is simply given its job again."""
     has_begun = not directory.is_table(log) and directory.stage(log) >= Stage.OPEN
-    return has_begun and not _keeper(copies)[1].has_ended
+    return has_begun and not _keeper(copies)[1].has_end
 
 
 def statement(directory: Directory, found: dict[str, Copies]) -> str:
     """For the operator who is about to give the brokers up."""
-    nowhere = [log for log, copies in found.items() if not _keeper(copies)[1].has_saved_job]
+    nowhere = [log for log, copies in found.items() if not _keeper(copies)[1].has_job]
     cut_short = [log for log, copies in found.items() if _is_cut_short(directory, log, copies)]
     lines = []
     if runs := [run for run in cut_short if run not in nowhere]:
@@ -87,7 +87,7 @@ async def rebuild(cluster: Cluster) -> None:
         keepers = {log: _keeper(copies)[0] for log, copies in found.items()}
         runs = [log for log, copies in found.items() if _is_cut_short(directory, log, copies)]
         for run in runs:  # first, so that the old run's end can name its successor
-            is_wanted = _keeper(found[run])[1].has_saved_job and not directory.cancellation(run)
+            is_wanted = _keeper(found[run])[1].has_job and not directory.cancellation(run)
             if is_wanted and run not in directory.successors and directory.log_fate(run) == "committed":
                 await cluster.directory_log.propose(successors.batch_for(directory, run))
         await cluster.directory_log.propose(LogsLost(keepers, runs, version))
