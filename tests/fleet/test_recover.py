@@ -292,6 +292,16 @@ def test_a_source_that_is_none_is_refused(order, change, message):
         recovering.recover(order._replace(**change(order)))
 
 
+def test_a_suppliers_vault_gets_no_new_secret_unasked(order, tmp_path):  # bug 5281
+    supplier = f'[suppliers.s]\nmachines = ["sim"]\nmodels = "/models"\nvault = "{tmp_path}/vault"\n'
+    describe(order.description, supplier)
+    with pytest.raises(Refused, match=r"suppliers\.s: set vault_secret.*authority/vault-secret-s"):
+        recovering.recover(order)
+    describe(order.description, f'{supplier}vault_secret = "{"x" * 32}"')
+    recovering.recover(order)
+    assert "x" * 32 in (order.out / "machines/sim/s-sim/host.toml").read_text()
+
+
 def test_stores_are_found_behind_links(order, tmp_path):
     (links := tmp_path / "links").mkdir()
     (links / "north").symlink_to(order.stores[0])

@@ -55,9 +55,13 @@ def host_settings(section: Struct) -> Settings:
     return {key: value for key, value in settings.items() if key in HostConfig.__struct_fields__}
 
 
+def needs_vault_secret(settings: Settings) -> bool:
+    return bool(settings.get("vault")) and not settings.get("vault_secret")
+
+
 def _with_vault_secret(settings: Settings, authority: Authority, supplier: str) -> Settings:
     """Makes one for a vault that has none. It lies beside the root, which no broker gets."""
-    if not settings.get("vault") or settings.get("vault_secret"):
+    if not needs_vault_secret(settings):
         return settings
     return settings | {"vault_secret": lasting_secret(authority.folder / f"vault-secret-{supplier}")}
 

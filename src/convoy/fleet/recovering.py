@@ -104,6 +104,14 @@ def recover(order: Order, on_progress: Callable[[int, int], None] = lambda done,
 
 def _of_deployment(order: Order) -> _Plan:
     described = sites.read(order.description)
+    for name, supplier in described.suppliers.items() if order.stores else ():
+        if configs.needs_vault_secret(configs.host_settings(supplier)):
+            raise Refused(
+                f"{order.description}: suppliers.{name}: set vault_secret, or its hosts could not load the "
+                "builds that unfinished runs need. Each old host.toml has it, and so has the old "
+                f"deployment's {AUTHORITY_FOLDER}/vault-secret-{name}. If it is lost, or for a trial, give "
+                "32 random characters"
+            )
     return _Plan(
         described.peers(),
         described.replicas,

@@ -93,6 +93,9 @@ class Report:
         result = self.status(opening, state)
         result.error, result.ended_at = error, self._around.clock.unix_s
         result.saved_step = self._saver.written_step
+        result.confirmed_step = (
+            None if state == "finished" else self._record.withholds_after(result.saved_step)
+        )
         result.note_warnings(self._saver.warnings.written)
         result.computed_step = max(result.computed_step or 0, result.saved_step) if self._supervisor else -1
         if state == "cancelled" and self._saver.logged_step > result.saved_step:
@@ -143,6 +146,7 @@ class Report:
             "stalled" if lacking else "queued" if opening and opening.is_queued else "running"
         )
         result.saved_step = self._exact.saved_step
+        result.confirmed_step = record.withholds_after(result.saved_step)
         result.computed_step = self._exact.computed_step if self._supervisor else -1
         result.waiting_for = sorted({slot.marks.group.supplier for slot in lacking})
         if refusals := self._rounds.refusals() if self._rounds and not (end or opening) else {}:

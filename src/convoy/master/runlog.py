@@ -155,6 +155,14 @@ class PlacesRecord(Struct):
     contradictions: list[Contradiction] = []
     inherited: Inherited | None = None
     clocks: dict[int, dict[str, bool]] = {}  # by group: see `Slot.clocks`
+    confirmed_step: int | None = None  # as in `RunStatus`. It holds unless the run finishes
+
+    def withholds_after(self, saved_step: int) -> int | None:
+        return (
+            self.confirmed_step
+            if self.confirmed_step is not None and self.confirmed_step < saved_step
+            else None
+        )
 
     def paused_s(self, unix_s: float) -> float:
         """In all, since the run's start."""
@@ -163,13 +171,47 @@ class PlacesRecord(Struct):
         return self.earlier_paused_s + max(unix_s - self.paused_at, 0.0)
 
 
+class _OldDifference(Struct):
+    """As much of a `Difference` as shows that 0.6.0 stored it, of a row that it had saved."""
+
+    first_step: int
+    unit: int | None
+    restored: bool = False
+    verdict: str | None = None
+    copy: str = ""
+    rivals: object = None
+
+    @property
+    def is_dispute(self) -> bool:
+        is_of_saved_row = self.copy and self.unit is not None and not (self.restored or self.rivals)
+        return bool(is_of_saved_row) and self.verdict in (None, "model")
+
+
+class _Doubts(Struct):
+    """As much of a `PlacesRecord` as says which rows are withheld."""
+
+    confirmed_step: int | None = None
+    differences: list[_OldDifference] = []
+
+
+def _last_undoubted(places: bytes) -> int | None:
+    doubts = msgpack.decode(places, type=_Doubts)
+    steps = (each.first_step - 1 for each in doubts.differences if each.is_dispute)
+    return min(steps, default=doubts.confirmed_step)
+
+
 def saved_places(log: RunLog) -> PlacesRecord:
     """Raises Unreadable."""
-    places = log.last(Kind.PLACES)
-    return msgpack.decode(places[1], type=PlacesRecord) if places else PlacesRecord()
+    if not (places := log.last(Kind.PLACES)):
+        return PlacesRecord()
+    record = msgpack.decode(places[1], type=PlacesRecord)
+    if record.differences:
+        record.confirmed_step = _last_undoubted(places[1])
+    return record
 
 
 def confirmed_step(log: RunLog) -> int | None:
-    """Of a run that ended before 0.7.0, which could save wrong rows: its last one that may be served."""
-    end = log.last(Kind.END)
-    return msgpack.decode(end[1], type=RunStatus).confirmed_step if end else None
+    """Of a run that began before 0.7.0, which could save wrong rows: its last one that may be served."""
+    if end := log.last(Kind.END):
+        return msgpack.decode(end[1], type=RunStatus).confirmed_step
+    return _last_undoubted(places[1]) if (places := log.last(Kind.PLACES)) else None

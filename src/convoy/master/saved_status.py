@@ -14,6 +14,7 @@ def fill_from_log(status: RunStatus, log: RunLog, saved_step: int, unix_s: float
     """Raises Unreadable."""
     record = saved_places(log)
     status.saved_step, status.computed_step = saved_step, max(StoredRows(log).found_step, saved_step)
+    status.confirmed_step = record.withholds_after(saved_step)
     status.note_warnings(saved_warnings(log, saved_step).units)
     status.started_at, status.paused_s = record.started_at, record.paused_s(unix_s)
     status.recoveries, status.moves = record.recoveries, record.moves

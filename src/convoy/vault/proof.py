@@ -50,6 +50,10 @@ class Signer:
         except Refused as error:
             raise OSError(str(error)) from error
 
+    @property
+    def cluster(self) -> str:
+        return self._credentials.cluster
+
     def tags(self, statement: bytes) -> list[bytes]:
         """One for each secret. Nobody who lacks that can make it."""
         return [hmac.digest(each.encode(), statement, "sha256") for each in self._secrets()]

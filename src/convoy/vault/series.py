@@ -353,6 +353,12 @@ class Series:
                 unused -= {part.name for part in parts}
         await self._vault.delete([f"{self._chunks}/{name}" for name in unused if not name.endswith(".draft")])
 
+    async def is_of_own_cluster(self) -> bool:
+        """Whether a host of the signer's cluster seems to have written its newest version."""
+        if not (self._signer and (versions := _versions(await self.listing()))):
+            return False
+        return bool(await in_thread(partial(self._signer.key_of, await self._vault.get(versions[0].key))))
+
     async def remove(self) -> None:
         for folder in (self._folder, self._chunks):
             await self._vault.delete([entry.key for entry in await self._vault.list(folder)])

@@ -15,7 +15,10 @@ def is_settled(node, images):
     if status_file.read(config.load(node / "host.toml")).units:
         return False
     deposits = checked_file.read(node / "data/deposits", dict[str, Deposit]) or {}
-    noted = {series_name(f"{name}/{each.group}") for each in deposits.values() for name in each.series}
+    cluster = config.load(node / "host.toml").load_credentials().cluster
+    noted = {
+        series_name(f"{cluster}/{name}/{each.group}") for each in deposits.values() for name in each.series
+    }
     return {path.parent.name for path in images()} <= noted
 
 

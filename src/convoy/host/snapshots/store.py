@@ -106,11 +106,11 @@ class Snapshots:
 
         Chunks that the file `origin` has too are taken from there.
         """
-        series = self._series(run, group)
         try:
             await self._storage.inherited()
             tried = set()
-            for version in await self._versions(series, at_most_step):
+            series, versions = await self._versions(run, group, at_most_step)
+            for version in versions:
                 if version.key in tried:
                     continue
                 tried.add(version.key)
@@ -135,14 +135,17 @@ class Snapshots:
     async def newest_step(self, run: str, group: int, at_most_step: int) -> int | None:
         """Of the snapshots that `fetch` would try. 0 if there is none, and None if the vault is down."""
         try:
-            versions = await self._versions(self._series(run, group), at_most_step)
-        except VaultDown:
+            _, versions = await self._versions(run, group, at_most_step)
+        except (VaultDown, OSError):
             return None
         return versions[0].step if versions else 0
 
-    async def _versions(self, series: Series, at_most_step: int) -> list[Version]:
+    async def _versions(self, run: str, group: int, at_most_step: int) -> tuple[Series, list[Version]]:
         async with self._storage.downloads:
-            return [version for version in await series.versions() if version.step <= at_most_step]
+            for series in self._series(run, group), self._old_series(run, group):
+                if versions := [each for each in await series.versions() if each.step <= at_most_step]:
+                    break
+        return series, versions
 
     async def store(
         self, run: str, group: int, step: int, file: Path, origin: Path | None = None
@@ -235,7 +238,15 @@ class Snapshots:
             self._drop_chain(key)
 
     def _series(self, run: str, group: int, share: Share | None = None) -> Series:
-        return Series(share or self._storage.vault, KIND, series_name(f"{run}/{group}"), self._storage.signer)
+        """A recovered cluster has the same runs, and perhaps the same vault. Raises OSError."""
+        signer = self._storage.signer
+        return Series(
+            share or self._storage.vault, KIND, series_name(f"{signer.cluster}/{run}/{group}"), signer
+        )
+
+    def _old_series(self, run: str, group: int) -> Series:
+        """As releases up to 0.7.0 named it."""
+        return Series(self._storage.vault, KIND, series_name(f"{run}/{group}"), self._storage.signer)
 
     async def _hold(
         self, key: tuple[str, int], name: str, file: Path, base_bytes: int, sizes_bytes: list[int]
@@ -340,6 +351,8 @@ class Snapshots:
         async with self._removals:
             try:
                 await self._series(run, group).remove()
+                if await (old := self._old_series(run, group)).is_of_own_cluster():
+                    await old.remove()
             except VaultDown:
                 self._has_failed_deletions = True
                 raise

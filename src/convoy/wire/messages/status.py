@@ -138,7 +138,7 @@ class RunStatus(Struct):
     computed_step: int | None = None  # the last that every unit has taken; it may go down
     repeated_step: int | None = None  # the last that two independent copies of every unit have taken
     repeating_s: float = 0.0  # how long that is likely to go on after the last step
-    # Only of a run that ended before 0.7.0: later rows are not served, as they may be wrong.
+    # Only of a run that began before 0.7.0: later rows are not served, as they may be wrong.
     confirmed_step: int | None = None
     submitted_by: str | None = None  # these three come from the directory, and are in no run's log
     cancelled_by: str | None = None
