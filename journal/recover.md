@@ -67,6 +67,19 @@ A stale source can bring back a limit that was lifted in the old cluster, which 
 - **A lost table went unreported** if its batch had been archived and the archive was not given. Random histories found that in their first 45 seeds. After the fix, seeds 0 to 264 passed.
 - SQLite writes beside a database to read its write-ahead log. So a store that was not closed is copied first, and any other is opened as immutable.
 
+## Nothing is made up
+
+Testers of 0.7.0 found that `recover` and expiry drew lasting conclusions from single reads (bugs 5260 to 5269). The rule now is that only a record of somebody's decision takes anything away.
+
+| Question | Tried or weighed | Chosen |
+| --- | --- | --- |
+| When are wrong bytes lasting damage? | In every archive at once (3400), unless they look cut short (3407). A gateway's page passed both. Any number of reads can be outlasted. | Never. The rows wait, and a person deletes the run. |
+| What proves an expiry? | An index without rows: a `keep` can void it. The rows' absence: they may be lost. A tombstone alone: a test then showed `prune` outrunning it. | A tombstone or a directory, and `prune` writes the tombstone first. |
+| What does a repeat inherit? | The identity, with tombstones written last. Batches that only the first try had copied would still make `prune` refuse. | Nothing. A folder is left over. |
+| Where is a waiting successor checked? | Only by the proposer: an entry can be overtaken. For every entry as it is applied: replaying 0.7.0's would void seals whose logs are gone. | As it is applied, if the entry says so. |
+
+The last choice made the replay of an old directory matter more. It had begun with no brokers, so every admission was void in it, and a successor would have waited for ever.
+
 ## Cost
 
 On one core, from three stores into three:

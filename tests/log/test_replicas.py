@@ -237,6 +237,18 @@ def test_a_rebuilt_log_has_all_that_its_keeper_held_and_outranks_any_epoch_of_th
     cluster.save(LOG)
 
 
+@pytest.mark.parametrize("is_cut_short", [False, True])
+def test_a_rebuilt_log_keeps_an_unsaved_end_unless_it_is_to_get_another(is_cut_short):
+    cluster = founded(least_copies=1)
+    keeper = cluster[master := cluster.master(LOG)]
+    cluster.kill(set("abc") - {master})
+    assert cluster.append(master, LOG, Kind.END)
+    cluster.clock.run(5)
+    keeper.rebuild(LOG, 1, is_cut_short)
+    cluster.clock.run(1)
+    assert keeper.ended(LOG) != is_cut_short
+
+
 def test_a_rebuilt_log_takes_no_record_while_it_could_fall_back_to_its_keeper_alone():  # bug 4501
     cluster = founded("cde", names="abcde", least_copies=1)
     cluster.create(DIRECTORY, "abc")

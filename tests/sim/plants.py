@@ -154,7 +154,7 @@ def a_merge_waits_for_every_set_that_there_ever_was(patch):
 
 
 def lost_runs_are_not_ended(patch):
-    patch.setattr(Logs, "rebuild", lambda logs, log, number: None)
+    patch.setattr(Logs, "rebuild", lambda *_: None)
 
 
 def the_date_alone_decides_the_retention(patch):

@@ -304,10 +304,11 @@ class Logs(Engine):
             state.outbox.store(family(log), Head(involved=involved, deleted=True))
             state.outbox.store(log, None)
 
-    def rebuild(self, log: str, number: int) -> None:
+    def rebuild(self, log: str, number: int, is_cut_short: bool = False) -> None:
         """Makes this broker the only member of a run's log, with all the records that it holds.
 
         Clients may have seen even those that it does not know to be saved, as a follower hears that last.
+        If it `is_cut_short`, it does not keep an end that it has got since that was decided.
 
         Call it on one broker alone, once the log's lost members are shut out for good. `number` must be
         higher than at any earlier rebuilding of the log. Repeating a call does nothing.
@@ -319,6 +320,8 @@ class Logs(Engine):
             return
         replica = state.replicas[log]
         self._elections.promise(replica, epoch)
+        if is_cut_short and replica.head.end > replica.head.saved:
+            replica.cut(replica.head.end)
         replica.head.floor = replica.head.known = START
         self._replication.take_over(replica, epoch, Members((state.name,)))
         self._elections.review(replica)

@@ -25,6 +25,8 @@ def test_the_rows_that_are_left_stay_readable_and_a_new_run_goes_on_from_them(ho
     cluster, run, survivor = with_a_run_on_the_lost(seed)
     right = toys.lockstep(ring(STEPS))
     lose(cluster, how)
+    cut(cluster, cluster.hosts)
+    cluster.run(1)
     kept = LogCopy(*held_by(cluster[survivor], run)).served_step
     assert cluster.status([run], "b1")[0].state == "stalled" and kept > 0
     if kept == STEPS:  # its master has survived, and gone on to the end without saving
@@ -36,7 +38,6 @@ def test_the_rows_that_are_left_stay_readable_and_a_new_run_goes_on_from_them(ho
     cluster.run(5)
     assert cluster.status([run], "b1")[0].state == "stalled"
 
-    cut(cluster, cluster.hosts)
     give_up(cluster)
     new = successor_of(cluster, run)
     cluster.run(5)

@@ -27,6 +27,13 @@ def config(tmp_path, monkeypatch):
     return SimpleNamespace(name="b1", data=tmp_path / "data", credentials=tmp_path / "credentials")
 
 
+@pytest.mark.xfail(strict=True, reason="bug 5284: a backup from 0.6.0 has no note of its home")
+def test_a_store_from_before_the_notes_is_a_copy_on_another_machine(config):
+    (config.data / "logs.sqlite").touch()
+    home.socket.gethostname = lambda: "south"
+    assert not is_at_home(config)
+
+
 def is_at_home(config):
     with suppress(Listens):
         asyncio.run(home.Home(config).await_call(asyncio.Event()))

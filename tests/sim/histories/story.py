@@ -6,6 +6,8 @@ The rule is checked before the suppliers move, so that no loss is hidden by comp
 """
 
 from contextlib import ExitStack
+from functools import partial
+from itertools import count
 from random import Random
 from unittest.mock import patch
 
@@ -16,6 +18,7 @@ from support.front import CUSTOMER, OPERATOR, RIVAL, batch_of
 from support.recovery import Backup, Recovered, with_table
 from support.restores import reboot
 
+from convoy.errors import Refused
 from convoy.log.model import DIRECTORY
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
@@ -38,6 +41,11 @@ class Source(Backup):
         self.deleted = set(history.deleted)
 
 
+def _get(store, folder, reads, wrong, page, key):
+    is_wrong = key.startswith(f"{folder}/b") and next(reads) in wrong
+    return page if is_wrong else store.objects.get(key)
+
+
 class History:
     def __init__(self, seed, trace=False):
         self.random = random = Random(seed)
@@ -56,6 +64,7 @@ class History:
         acts = [self.work, self.cut_short, self.recover, self.back_up] * 2
         acts += [self.trial, self.delete_some, self.delete_some, self.expire]
         self.acts = [self.cut_short, *random.choices(acts, k=6), self.recover]
+        self.acts.append([self.keep_under_way, self.hear_wrong_answers, self.lose_logs][seed // 2 % 3])
 
     def run(self):
         with ExitStack() as stack:
@@ -119,8 +128,8 @@ class History:
     def submit(self, *steps):
         random, who = self.random, self.random.choice([CUSTOMER, RIVAL])
         scenarios = [
-            replace(with_table(count, x0=random.randrange(1000)), name=f"{number}")
-            for number, count in enumerate(random.sample(steps, len(steps)))
+            replace(with_table(length, x0=random.randrange(1000)), name=f"{number}")
+            for number, length in enumerate(random.sample(steps, len(steps)))
         ]
         runs = [run.id for run in self.insist(self.cluster.submission(scenarios, scouts=False), who).runs]
         self.scenarios |= zip(runs, scenarios, strict=True)
@@ -210,6 +219,52 @@ class History:
             trial.ask(rq.Delete(self.random.choice([run, batch_of([run])])), who=self.owners[run])
         trial.run(20)
         trial.prune()
+
+    def keep_under_way(self):
+        """Only the archives know of the `keep`, and they lack the batch."""
+        batch = batch_of(runs := self.submit(1, 5000))
+        stores = self.disks()[:1]
+        self.insist(rq.Keep(batch), who := self.owners[runs[0]])
+        self.cluster.run(4)
+        listed = Recovered(self.cluster, stores).demand(rq.GetBatches(), who=who).batches
+        require(not self.archives or any(each.id == batch and each.kept for each in listed), "a keep is lost")
+        self.insist(rq.Cancel(batch), who)
+
+    def hear_wrong_answers(self):
+        """For a while, every archive denies its files, or gives a gateway's page in their place."""
+        self.work()
+        self.cluster.run(12)
+        for _ in range(4):
+            reads, first, page = count(), self.random.randrange(40), self.random.choice([None, b"<html>"])
+            wrong = range(first, first + self.random.choice([1, 2, 4, 12]))
+            with ExitStack() as stack:
+                for store in self.cluster.stores:
+                    get = partial(_get, store, f"cluster-{self.cluster.id}", reads, wrong, page)
+                    stack.enter_context(patch.object(store, "get", get))
+                try:
+                    new = Recovered(self.cluster, self.disks()[:1])
+                except (OSError, Refused):
+                    continue
+            self.require_all_or_named(new)
+
+    def lose_logs(self):
+        self.wait_for_ends(runs := self.submit(1, 2, 3, 4))
+        [store] = self.disks()[:1]
+        for run in self.some(runs, 1, 2):
+            store.image.heads.pop(run, None)
+        self.require_all_or_named(Recovered(self.cluster, [store]))
+
+    def require_all_or_named(self, new):
+        """Of a recovery whose sources know all that the present cluster does."""
+        new.run(5)
+        named = {name for names in new.report.lost.values() for name in names}
+        for run in sorted(self.owed):
+            batch = batch_of([run])
+            require(not any({run, batch} & each.tombstones() for each in new.shelves()), f"{run} is deleted")
+            if named.isdisjoint([run, batch]):
+                has_rows = not isinstance(new.ask(rq.GetRows(run), who=self.owners[run]), rq.Failure)
+                rows = has_rows and new.rows(run, who=self.owners[run])
+                require(rows == toys.lockstep(self.scenarios[run]), f"{run} is lost in silence")
 
     def delete_some(self):
         for run in self.some(sorted(self.owed), 1, 2):

@@ -104,5 +104,5 @@ async def answer(cluster: Cluster, question: Rebuild) -> bool:
     if await cluster.directory_log.reach(question.version, _ANSWER_S):
         for log in question.logs:
             if directory.keepers.get(log) == cluster.name and directory.log_fate(log) == "committed":
-                cluster.logs.rebuild(log, directory.lost_version)
+                cluster.logs.rebuild(log, directory.lost_version, log in directory.cut_short)
     return True

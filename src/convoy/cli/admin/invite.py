@@ -12,6 +12,7 @@ from typing import Annotated
 
 import typer
 from cryptography.hazmat.primitives.serialization import Encoding
+from cryptography.x509 import load_der_x509_certificate
 
 from convoy.cli.base import options
 from convoy.cli.base.output import print_json, say, table
@@ -31,6 +32,7 @@ from convoy.wire.trust.identity import (
     Credentials,
     InvitedRole,
     check_name,
+    cluster_of,
 )
 from convoy.wire.trust.key_files import write_secret
 
@@ -111,6 +113,8 @@ def join(
             raise Refused(f"{path}: is another profile; choose a new file with --output")
         route = Route(earlier.proxy if proxy is None else proxy, route.ca_file or earlier.ca_file)
     name = name or _default_name(folder)
+    if move and (folder / CERTIFICATE_FILE).exists():
+        _take_own_models_along(folder, invitation)
     credentials = asyncio.run((enrolment.move if move else enrolment.join)(invitation, name, folder, route))
     profiles.write_profile(path, invitation.brokers, {"proxy": route.proxy, "ca_file": route.ca_file})
     say(f"Joined as {credentials.identity}. To use it:")
@@ -118,6 +122,15 @@ def join(
         say("  $env:CONVOY_PROFILE = '{}'".format(re.sub("['‘’‚‛]", r"\g<0>\g<0>", str(path))))
     else:
         say(f"  export CONVOY_PROFILE={shlex.quote(str(path))}")
+
+
+def _take_own_models_along(folder: Path, invitation: enrolment.Invitation) -> None:
+    from convoy.client.link import own_host
+
+    if not any(folder.glob(f"{enrolment.MOVING}*")):  # or an earlier try has done so
+        own_host.take_along(
+            Credentials.load(folder), cluster_of(load_der_x509_certificate(invitation.ca_der))
+        )
 
 
 def _default_name(folder: Path) -> str:

@@ -31,6 +31,27 @@ KEPT_DAYS = 14  # after a copy was last hosted
 _STOPPING_S = 20.0
 
 
+def _supplier_of(credentials: Credentials) -> str:
+    return own_models.supplier_name(credentials.identity.company, credentials.identity.name)
+
+
+def _folder_of(credentials: Credentials, cluster: str) -> Path:
+    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache").absolute()
+    return cache / "convoy" / "own" / f"{_supplier_of(credentials)}-{cluster}"
+
+
+def take_along(credentials: Credentials, new_cluster: str) -> None:
+    """Before a move to a recovered cluster, whose unfinished runs need the same copies."""
+    old, new = (_folder_of(credentials, each) for each in (credentials.cluster, new_cluster))
+    try:
+        for file in old.glob("*.fmu"):
+            new.mkdir(mode=0o700, exist_ok=True)
+            if not (new / file.name).exists():
+                Path(shutil.copy2(file, new / "arriving")).replace(new / file.name)
+    except OSError as error:
+        raise Refused(printable(f"cannot copy your own models to {new}: {error.strerror}")) from None
+
+
 class OwnHost:
     """It starts its agent only once there is something to host, and ends it at `close`."""
 
@@ -54,12 +75,11 @@ class OwnHost:
 
     @property
     def _supplier(self) -> str:
-        return own_models.supplier_name(self._credentials.identity.company, self._credentials.identity.name)
+        return _supplier_of(self._credentials)
 
     @property
     def _folder(self) -> Path:
-        cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache").absolute()
-        return cache / "convoy" / "own" / f"{self._supplier}-{self._credentials.cluster}"
+        return _folder_of(self._credentials, self._credentials.cluster)
 
     @property
     def is_hosting(self) -> bool:

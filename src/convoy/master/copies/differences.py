@@ -52,7 +52,7 @@ class Differences:
             host
             for each in self._own(slot)
             if each.verdict in (None, "upheld", "lost") and each.step > votes.vouched
-            if each.host != each.first_host and each.first_host not in votes.barred
+            if each.first_host not in (each.host, "", *votes.barred)  # 0.6.0 named none
             for host in (each.host, each.first_host)
         }
 
