@@ -38,7 +38,7 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
         return [file for file in files if file.suffix in (".whole", ".delta")]
 
     def is_restorable(run):
-        return can_restore(tmp_path / "vault", run.id, 2, run.saved_step)
+        return can_restore(tmp_path / "vault", tmp_path / "fleet/nodes/broker-1", run.id, 2, run.saved_step)
 
     # A step costs 1 ms. A cheap model would take no snapshot, as its replay is quicker than a download.
     example = make("exact", 1, 8000, 1)

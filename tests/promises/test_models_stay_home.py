@@ -27,7 +27,8 @@ LIBRARY, STATE = Random(1).randbytes(20_000), Random(2).randbytes(200)
 
 
 def has_restorable_snapshot(folder, run):
-    return can_restore(folder / "fleet/vaults/driveline", run.id, len(run.units), run.saved_step)
+    places = folder / "fleet/vaults/driveline", folder / "fleet/nodes/broker-1"
+    return can_restore(*places, run.id, len(run.units), run.saved_step)
 
 
 def test_a_recovery_from_a_snapshot_leaves_nothing_on_the_brokers(tmp_path):

@@ -15,6 +15,7 @@ from convoy.client.link.session import Session
 from convoy.host.owner import running_copies
 from convoy.vault.series import series_name
 from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS
+from convoy.wire.trust.identity import CA_FILE, cluster_of, read_certificates
 
 ENDED = ("finished", "failed", "cancelled")
 
@@ -84,9 +85,13 @@ def restored_steps(folder, run, unit):
     return {each["step"] for each in entries if each["run"] == run and unit in each["units"]}
 
 
-def can_restore(vault, run, groups, saved_step):
-    """Not every snapshot serves: it may be a second copy's, or too near to the saved step."""
-    series = (series_name(f"{run}/{group}") for group in range(groups))
+def can_restore(vault, node, run, groups, saved_step):
+    """Not every snapshot serves: it may be a second copy's, or too near to the saved step.
+
+    `node` is the folder of any host or broker of the cluster.
+    """
+    cluster = cluster_of(read_certificates(node / "credentials" / CA_FILE)[0])
+    series = (series_name(f"{cluster}/{run}/{group}") for group in range(groups))
     files = (file for name in series for file in find(vault, f"snapshots/{name}/*"))
     steps = (int(file.name.partition("-")[0]) for file in files if file.suffix in (".whole", ".done"))
     return any(step + SNAPSHOT_MARGIN_STEPS <= (saved_step or 0) for step in steps)

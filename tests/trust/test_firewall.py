@@ -244,7 +244,9 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
 
     def has_restorable_snapshot():
         run = status()[0]
-        return can_restore(inside / "vault/ash", run["id"], len(run["units"]), run["saved_step"])
+        return can_restore(
+            inside / "vault/ash", inside / "ash-1", run["id"], len(run["units"]), run["saved_step"]
+        )
 
     while until(lambda: gate.reached(gate.tend(status()[0]))) and not has_restorable_snapshot():
         assert gate.step < 3800, "the run was too short for a snapshot"

@@ -128,6 +128,18 @@ def test_a_keep_after_the_expiry_is_no_loss(old):
     assert Recovered(old, []).report.lost == {}
 
 
+@pytest.mark.parametrize("store_knows", [True, False])
+def test_what_has_expired_stays_gone_after_a_change_of_the_retention(old, store_knows):  # bug 5285
+    archived(old, [ring(1)])
+    old.demand(admin.SetRetention(2 / DAY_S), who=OPERATOR)
+    old.until(lambda: not batches(old))
+    old.run(2)
+    earlier = backups(old)
+    old.demand(admin.SetRetention(1 / DAY_S), who=OPERATOR)
+    old.run(5)
+    assert Recovered(old, backups(old) if store_knows else earlier).report.batches == (not store_knows)
+
+
 def test_a_run_that_had_waited_and_then_finished_is_missed(monkeypatch):  # bug 5265
     for name in admission.limits(admission.WAITING_FROM):
         monkeypatch.setattr(name, 1)

@@ -23,7 +23,7 @@ def paused_with(difference):
     cluster.run(3)
     [logs] = (each.logs for each in cluster.machines.values() if each.logs.leads(run))
     places = msgpack.decode(logs.last(run, Kind.PLACES).data) | {"differences": [difference]}
-    del places["confirmed_step"]
+    places.pop("confirmed_step", None)
     logs.append(run, Kind.PLACES, 0, msgpack.encode(places))
     cluster.run(1)
     return cluster, run

@@ -50,8 +50,11 @@ class Contents:
         return name in self.tombstones or name.partition("-")[0] in self.tombstones
 
 
-def read(shelves: Sequence[Shelf]) -> Contents:
-    """Of one cluster's archives. It reads indexes and statuses, and only lists the other files."""
+def read(shelves: Sequence[Shelf], directories: Sequence[set[str]] = ()) -> Contents:
+    """Of one cluster's archives. It reads indexes and statuses, and only lists the other files.
+
+    `directories` are as in `keep_marks.outdated_expiries`.
+    """
     contents = Contents()
     own: dict[str, set[str]] = {}
     old: dict[str, set[str]] = {}
@@ -69,7 +72,10 @@ def read(shelves: Sequence[Shelf]) -> Contents:
         for batch in old_batches:
             old.setdefault(batch, set()).update(shelf.old_listing(batch))
     listings = {batch: own.get(batch, set()) | old.get(batch, set()) for batch in own.keys() | old.keys()}
-    contents.kept, contents.tombstones = keep_marks.kept(marks), _valid_tombstones(marks, listings)
+    contents.kept, contents.tombstones = (
+        keep_marks.kept(marks),
+        _valid_tombstones(marks, listings, directories),
+    )
     found = []
     for batch in sorted(listings.keys() - contents.tombstones):
         listing = listings[batch]
@@ -135,11 +141,13 @@ def _lists_rows(listing: set[str]) -> bool:
     return "rows" in map(files.kind_of, listing)
 
 
-def _valid_tombstones(marks: set[str], listings: dict[str, set[str]]) -> set[str]:
+def _valid_tombstones(
+    marks: set[str], listings: dict[str, set[str]], directories: Sequence[set[str]]
+) -> set[str]:
     """Without those that brokers may have written only because they had been put back in time."""
     kept = keep_marks.kept(marks)
     void = kept | set(map(rows_tombstone, kept))  # brokers end a keep before they delete its batch
-    for tombstone in keep_marks.outdated_expiries(marks):
+    for tombstone in keep_marks.outdated_expiries(marks, directories):
         batch, _, part = tombstone.partition(".")
         if (part or "index") in map(files.kind_of, listings.get(batch, ())):  # no prune has confirmed it
             void.add(tombstone)

@@ -5,7 +5,8 @@
     TOMBSTONE.under-N     that tombstone is an expiry, by brokers that knew N changes of the retention
 
 If a batch's highest N is odd, it is kept, and a tombstone of it or its rows is void. So is an expiry if the
-retention has changed more than N times, unless a prune has removed its files. No file says who asked.
+retention has changed more than N times, unless a prune has removed its files, or a directory has both it and
+all those changes. No file says who asked.
 
 STAMP stands for the request that made the change. So brokers that were put back in time never know the mark
 of a change that they have forgotten, even if somebody makes that change again.
@@ -59,8 +60,16 @@ def kept(marks: Iterable[str]) -> set[str]:
     return {batch for batch, last in dict(changes).items() if last % 2}
 
 
-def outdated_expiries(marks: set[str]) -> set[str]:
-    """The tombstones of what expired before the retention's last change, or in ignorance of some change."""
-    changes = sum(bool(_RETENTION.fullmatch(mark)) for mark in marks)
+def outdated_expiries(marks: set[str], directories: Iterable[set[str]] = ()) -> set[str]:
+    """The tombstones of what expired before the retention's last change, or in ignorance of some change.
+
+    Each of the `directories` has the marks of one. If it knows every change, its own expiries stand.
+    """
+    changes = set(filter(_RETENTION.fullmatch, marks))
     expiries = sorted((found[1], int(found[2])) for found in map(_EXPIRY.fullmatch, marks) if found)
-    return {tombstone for tombstone, known in dict(expiries).items() if known < changes}
+    sure = set[str]().union(*(own for own in directories if changes <= own))
+    return {
+        tombstone
+        for tombstone, known in dict(expiries).items()
+        if known < len(changes) and f"{tombstone}.under-{known}" not in sure
+    }

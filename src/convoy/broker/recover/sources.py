@@ -71,7 +71,7 @@ def gather(
     chosen = _shelves(archives, present, clusters or named, sources)
     real, tombstones, kept = named.union(*present.values()), set[str](), set[str]()
     for cluster, shelves in chosen.items():
-        held = _read(shelves)
+        held = _read(shelves, histories)
         writers = sorted({each.index.cluster for each in held.batches.values()} - {""})
         real.update(writers, *(shelf.heirs() for shelf in shelves))
         if cluster == EARLY and len(writers) > 1 and not mix:
@@ -106,9 +106,9 @@ def _is_run(log: str) -> bool:
     return batches.split(log)[1] is not None
 
 
-def _read(shelves: Sequence[Shelf]) -> Contents:
+def _read(shelves: Sequence[Shelf], histories: Sequence[History]) -> Contents:
     try:
-        return contents.read(shelves)
+        return contents.read(shelves, [history.marks for history in histories])
     except NotInitialised:
         raise OSError(
             f"an archive gives no {shelves[0].folder}/readme.txt. If that is lost, put any file in its place"
