@@ -257,3 +257,13 @@ def test_so_is_a_plain_number_in_a_comparison(expression):  # bug 5214
 )
 def test_a_conversion_that_cancels_needs_no_unit(expression):  # bug 5214
     assert report(Check(expression=expression, max=0)).passed
+
+
+def test_an_angular_speed_is_never_in_hertz():  # bug 5225
+    speed = "u.torque * u.speed / u.torque"
+    assert figure(speed) == (pytest.approx(math.tau), "1/s")
+    assert figure(f"{speed} * '1 rad'", unit="rpm") == (pytest.approx(60), "rpm")
+    assert figure("u.v / u.v * '2 Hz'", min="1 Hz") == (2, "Hz")
+    for more in {"min": "2 Hz"}, {"unit": "kHz"}, {"expression": f"{speed} > '2 Hz'"}:
+        with pytest.raises(Refused, match="may count radians"):
+            figure(**{"expression": speed} | more)

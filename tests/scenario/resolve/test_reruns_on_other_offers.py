@@ -79,3 +79,11 @@ def test_one_factor_serves_one_pair_of_units(gives, takes):  # bug 5216
     ):
         with nullcontext() if takes == "km/h" else pytest.raises(Refused, match=r"b\.u has the same factor"):
             resolve_all(batch, offered)
+
+
+def test_nobody_knows_todays_build_of_a_customers_own_file():  # bug 5226
+    own = replace(MODEL, supplier="ann@oem")
+    plan = resolve(replace(CAR, units=dict.fromkeys("ab", Unit("ann@oem/m"))), [own])
+    assert resolve(pinned(plan), [own])
+    with pytest.raises(Refused, match="submit its scenario again"):
+        pinned(plan, current_models=True)

@@ -7,7 +7,7 @@ import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import combinations
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
@@ -37,6 +37,13 @@ class Quantity(NamedTuple):
     # These are NaN where no number would be true.
     temperatures: float = 0  # how often it holds absolute zero's offset: 1 in a mean, and 0 in a difference
     shares: float = 0  # its power of units such as %, which have a factor but no dimension
+    has_lengths: bool = False  # among what it is made of
+    has_hertz: bool = False
+
+    @property
+    def may_be_angular(self) -> bool:
+        """Whether it is a rate whose radians may have gone with its lengths, as in power by torque."""
+        return self.powers == {"s": -1} and self.has_lengths and not self.has_hertz
 
     @property
     def has_other_zero(self) -> bool:
@@ -52,6 +59,8 @@ class Quantity(NamedTuple):
         if not self.powers.keys() <= set(measures.DIMENSIONS):
             return Variable("", unit=name)
         base = BaseUnit(tuple(self.powers.get(each, 0) for each in measures.DIMENSIONS))
+        if self.may_be_angular:
+            return Variable("", unit="1/s", base_unit=base)
         known = (name for name, usual in measures.COMMON.items() if usual == base)
         return Variable("", unit=next(known, name), base_unit=base)
 
@@ -86,7 +95,12 @@ def resolved(node: Node, find: Find, takes_array: bool = False) -> Quantity:
         return found
     if shares := _shares(node, parts):  # such a factor outlasts the dimensions that cancel around it
         found = found._replace(converted_from=next(each.converted_from for each in parts if each.shares))
-    return found._replace(shares=shares, temperatures=_temperatures(node, parts))
+    return found._replace(
+        shares=shares,
+        temperatures=_temperatures(node, parts),
+        has_lengths=any(each.has_lengths for each in parts),
+        has_hertz=any(each.has_hertz for each in parts),
+    )
 
 
 def _shares(node: Node, parts: Sequence[Quantity]) -> float:
@@ -152,6 +166,18 @@ def has_offset(level: object) -> bool:
     return bool(usual and usual.offset)
 
 
+def is_hertz(level: object) -> bool:
+    """Of a unit, or of a value with one."""
+    return isinstance(level, str) and "hz" in level.casefold()
+
+
+def refuse_hertz() -> NoReturn:
+    raise Refused(
+        "this rate may count radians or turns, so it cannot meet Hz; use 1/s, or multiply it by '1 rad' "
+        "if it is an angular speed"
+    )
+
+
 def _in_si(node: Node, variable: Variable) -> Quantity:
     if not variable.unit:
         return Quantity(node, None) if variable.type in FLOATS else Quantity(node, {}, is_plain=True)
@@ -168,7 +194,16 @@ def _in_si(node: Node, variable: Variable) -> Quantity:
         node = Node("+", (node, Node("number", value=base.offset)))
     powers = {name: power for name, power in zip(measures.DIMENSIONS, base.exponents, strict=True) if power}
     converted_from, shares = None if node is own else variable.unit, int(node is not own and not powers)
-    return Quantity(node, powers, converted_from, is_absolute, temperatures=int(is_absolute), shares=shares)
+    return Quantity(
+        node,
+        powers,
+        converted_from,
+        is_absolute,
+        temperatures=int(is_absolute),
+        shares=shares,
+        has_lengths="m" in powers,
+        has_hertz=is_hertz(variable.unit),
+    )
 
 
 def _product(first: Powers | None, second: Powers | None, exponent: int) -> Powers | None:
@@ -184,6 +219,8 @@ def _common(parts: Sequence[Quantity]) -> Powers | None:
     """Of values that are added or compared. Zero is the same in every unit, but for a temperature's."""
     is_absolute = any(each.is_absolute or each.has_other_zero for each in parts)
     sized = [each for each in parts if each.node != Node("number") or is_absolute] or parts
+    if any(each.may_be_angular for each in parts) and any(each.has_hertz for each in parts):
+        refuse_hertz()
     known = [each for each in sized if each.powers is not None]
     for pair in combinations(known, 2):
         may_be_percent = any(each.is_plain for each in pair) and any(each.converted_from for each in pair)

@@ -354,6 +354,8 @@ def _expression(
             raise Refused("reads no signal")
     for key, stated in rule.levels():
         with at(key):
+            if quantity.may_be_angular and dimensions.is_hertz(stated):
+                dimensions.refuse_hertz()
             if dimensions.has_offset(stated) and not quantity.is_absolute:
                 raise Refused("the expression may be a difference of temperatures; give this in K")
             if (

@@ -2,6 +2,8 @@
 
 from msgspec.structs import replace
 
+from convoy.errors import Refused
+from convoy.scenario.model import own_models
 from convoy.scenario.model.definition import Scenario, Series, Stored, Unit, Wire
 from convoy.scenario.model.interface import Value
 from convoy.scenario.model.plan import Connection, Heading, Plan, Stated, Table, UnitSpec
@@ -16,6 +18,12 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
     what suppliers may change is worked out again: what they allow, and which units share a process.
     With `current_models`, nothing is pinned: it is the same experiment on what suppliers offer today.
     """
+    own = [unit.name for supplier, unit in plan.unit_specs() if own_models.is_own(supplier)]
+    if own and current_models:
+        raise Refused(
+            f"run {plan.name}: {own[0]} is a customer's own file, and a run does not say where today's is; "
+            "submit its scenario again"
+        )
     # Today's rules may read a plan of edition 0 otherwise, so to repeat it takes its numbers as they are.
     repeats_earlier = not plan.edition and not current_models
     stated = Stated() if repeats_earlier else plan.stated
