@@ -8,6 +8,6 @@
 
 **Fix.** It sorts by `Directory.ranks`, which each archived index now holds too.
 
-**Cost.** With no store, batches that 0.7.0 archived still go by their times. The tester's script could not make two submissions overlap after the fix, so only the test shows it.
+**Cost.** With no store, batches that 0.7.0 archived still go by their times.
 
 **Test.** `test_batches_keep_their_order_whatever_the_clocks_said` in `tests/broker/recover/test_nothing_made_up.py`.
