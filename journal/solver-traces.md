@@ -87,6 +87,9 @@ With inputs that jump in most of 128 steps, against FMPy's CVode at 1e-9, as the
 | FMUs | Difference |
 | --- | --- |
 | OpenModelica: 14 models of `exported` | Up to 1.5e-5 |
-| Its `Esc`, which is sampled | 2e-2, as before the fixes. We did not find out why; FMPy may order a sample and an input of one instant the other way. |
+| Its `Esc`, which is sampled | 4e-8 if no input changes at a sample's time. Where one does, 2e-2, as before the fixes: Convoy takes the sample first, as it belongs to the earlier row. |
 | Dymola: two, with states | 2e-7 |
 | Parker Hannifin: one, with none | 5e-9 |
+
+Of the Modelica Standard Library's 121 examples in the packages used before, 22 were exported, among them all that had gone wrong. FMPy or OpenModelica could judge 19, and all are right in 500 steps and in 20.
+The worst is `ElasticBearing`, 0.5% off. After the last fix, 12 others were drawn, ten from magnetics, machines, converters and state graphs. Ten could be judged, and all are right, the worst 0.7% off. The rest of the library was not run again.
