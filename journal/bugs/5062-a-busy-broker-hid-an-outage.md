@@ -6,6 +6,6 @@
 
 **Fix.** A run with an open unit lends its loops for 0.2 s at most. Not lending them at all would put Python back into each step.
 
-**Cost.** Up to 7 times as many recalls for such runs. A wait can seem 0.2 s shorter than it was.
+**Cost.** Up to 7 times as many recalls for such runs. A wait could still seem a loan shorter than it was, until [5420](5420-a-loan-shortened-a-wait.md).
 
 **Test.** `test_a_busy_broker_sees_an_open_models_rows_often_enough_to_tell_an_outage`. The wrong rows themselves did not show in the simulator.

@@ -102,8 +102,9 @@ def test_a_circuit_takes_nothing_but_the_rows_that_are_due_from_each_host(monkey
                 replace(message, brief=True),
                 replace(message, warned=b"\x81\x00\xc4\x01\x01"),
             ]
-            assert all(board.route(host, iter([each])) is each for each in wrong)
-            assert board.route("another host", iter([message])) is message
+            assert all(board.route(host, iter([each]), now_s) is each for each in wrong)
+            assert board.route("another host", iter([message]), now_s) is message
+            assert board.route(host, iter([message]), now_s + 1) is message
             tried.append(message)
         soundly(host, message, now_s)
 

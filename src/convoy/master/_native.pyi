@@ -76,25 +76,30 @@ class Circuit:
         self,
         run_id: str,
         layout: tuple[tuple[Rows, Wiring, tuple[tuple[int, Schedule], ...], tuple[int, ...], int], ...],
+        longest_gap_s: float,
         /,
     ) -> None:
-        """For each group: its rows and wiring, whom it reads, who reads it, and its most steps under way."""
+        """For each group: its rows and wiring, whom it reads, who reads it, and its most steps under way.
+
+        It takes no rows that come more than `longest_gap_s` after their group's last.
+        """
 
     def open(
         self,
         last_step: int,
-        states: list[tuple[str, str, int, int, int, int, bool, int, int]],
+        states: list[tuple[str, str, int, int, int, int, bool, int, int, float]],
         wave: Wave | None,
         /,
     ) -> None:
         """For each group: its copy, host and turn; the last step that it has given, has been sent, and may
-        be sent; whether it is pure; and the last two steps of its Inputs.
+        be sent; whether it is pure; the last two steps of its Inputs; and when its last rows came.
 
         The run falls due once a group has given `last_step`, or would have too many steps under way.
         """
 
-    def close(self) -> list[tuple[int, float, tuple[tuple[int, int, int | None], ...]]]:
-        """For each group: the last step sent, the CPU of those given, and their blocks.
+    def close(self) -> list[tuple[int, float, int, float, tuple[tuple[int, int, int | None], ...]]]:
+        """For each group: the last step sent; the CPU of those given; in how many messages they came,
+        and when the last did; and their blocks.
 
         A block is its last step, its digest and its input sum. It may be empty.
         """
@@ -111,6 +116,7 @@ class Wave:
 def route(
     messages: Iterator[FromHost],
     host: str,
+    now_s: float,
     routes: dict[str, tuple[Circuit, int]],
     outboxes: dict[str, list[Inputs]],
     opened: dict[str, None],

@@ -2,8 +2,9 @@
 
 A lent loop is a *circuit*: native/circuit.c takes its groups' rows and sends the inputs that those allow,
 up to limits that are set here. The rest of the master sees none of that until the loop is recalled, a few
-times a second or at any unusual message. Each group's steps then reach it as one block, as if that had just
-arrived, and the exact core checks it like any other. So a circuit can cost time, but cannot make a wrong row.
+times a second or at any unusual message. Each group's steps then reach it as one block, which the exact
+core checks like any other. Late rows are unusual, and each message keeps the time at which it came, so a loan
+hides no wait from `ageing`. So a circuit can cost time, but cannot make a wrong row.
 See journal/convoys.md.
 """
 
@@ -11,6 +12,7 @@ from collections import deque
 
 from convoy.master import slack
 from convoy.master._native import Circuit
+from convoy.master.copies import ageing
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.feeder import Feeder
 from convoy.master.exact.marks import Stage
@@ -31,7 +33,7 @@ class Lockstep:
     def __init__(
         self, job: Job, exact: ExactRun, slots: list[Slot], feeder: Feeder, switchboard: Switchboard
     ) -> None:
-        self.waiting: deque[tuple[Copy, FromCopy]] = deque()
+        self.waiting: deque[tuple[Copy, FromCopy, float]] = deque()  # each with when it came
         self.lent: dict[Stage, list[Copy]] = {}
         self._job = job
         self._exact = exact
@@ -57,7 +59,10 @@ class Lockstep:
                 return
             steps = stream.done, stream.sent, min(last_step, marks.outer_limit)
             told = feeder.forgettable_step(copy), feeder.snapshot_step(copy)
-            states.append((copy.name, copy.host.name, stream.turn, *steps, _passes_for_pure(copy), *told))
+            who, heard_s = (copy.name, copy.host.name, stream.turn), copy.slot.waits.heard_s
+            states.append(
+                (*who, *steps, _passes_for_pure(copy), *told, now_s if heard_s is None else heard_s)
+            )
         circuit = self._circuits.get(stage) or self._circuits.setdefault(stage, self._circuit(stage))
         trips_s, steps_s = [c.host.least_trip_s for c in copies], [c.slot.step_cost_s for c in copies]
         wave = (
@@ -94,9 +99,9 @@ class Lockstep:
             )
             for marks, wires in zip(stage.groups, slack.wires_of(stage), strict=True)
         )
-        return Circuit(self._job.id, layout)
+        return Circuit(self._job.id, layout, ageing.PROMPT_S)
 
-    def puts_off(self, copy: Copy, message: FromCopy) -> bool:
+    def puts_off(self, copy: Copy, message: FromCopy, now_s: float) -> bool:
         """Keeps the message until the next recall, if nothing waits for it."""
         if type(message) is Outputs:
             is_small = message.count < min(_WAITING_STEPS, self._exact.end_step + 1 - message.first_step)
@@ -105,17 +110,19 @@ class Lockstep:
         else:
             can_wait = type(message) is Outlook
         if can_wait := can_wait and len(self.waiting) < _WAITING_A_GROUP * len(self._slots):
-            self.waiting.append((copy, message))
+            self.waiting.append((copy, message, now_s))
         return can_wait
 
     def recall(self, now_s: float) -> None:
         """Stops the circuits. The rows that they took come first in `waiting`."""
         if not self.lent:
             return
-        blocks: list[tuple[Copy, Outputs]] = []
+        blocks: list[tuple[Copy, Outputs, float]] = []
         for stage, copies in self.lent.items():
-            for copy, (sent, cpu_s, parts) in zip(copies, self._circuits[stage].close(), strict=True):
+            taken = self._circuits[stage].close()
+            for copy, (sent, cpu_s, messages, heard_s, parts) in zip(copies, taken, strict=True):
                 del self._switchboard.routes[copy.name]
+                copy.slot.waits.note_prompt(messages, heard_s)
                 stream, rows = copy.stream, self._exact.sheet.rows[copy.slot.marks.index]
                 first, steps = stream.done + 1, parts[-1][0] - stream.done
                 if sent > stream.sent:  # it has heard of saved rows too, and will again with its next inputs
@@ -126,7 +133,7 @@ class Lockstep:
                         outputs = Outputs(
                             copy.name, stream.turn, *block, False, None, input_sum, _passes_for_pure(copy)
                         )
-                        blocks.append((copy, outputs))
+                        blocks.append((copy, outputs, heard_s))
                         first += count
                 rows.keep(0, stream.done + 1)
         self.lent.clear()

@@ -209,7 +209,7 @@ class Masters:
 
     def route(self, host: str, now_s: Callable[[], float], messages: Iterator[FromHost]) -> FromHost | None:
         """Takes the rows of lent loops, up to the first message that is for `receive`, and gives that."""
-        other = self.switchboard.route(host, messages)
+        other = self.switchboard.route(host, messages, now_s())
         while self.switchboard.due:
             self._clock.now_s = now_s()
             if run := self._runs.get(self.switchboard.due.pop()):

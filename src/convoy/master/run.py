@@ -332,11 +332,11 @@ class Run:
             self.roster.note_places_written(self._saver.write_places(replace(self._record, places=places)))
 
     def receive(self, copy: Copy, message: FromCopy) -> None:
-        lockstep = self._lockstep
+        lockstep, now_s = self._lockstep, self._around.clock.now_s
         if not (lockstep.lent or lockstep.waiting):
-            self._hear(copy, message)
-        elif not (lockstep.lent and lockstep.puts_off(copy, message)):
-            lockstep.waiting.append((copy, message))
+            self._hear(copy, message, now_s)
+        elif not (lockstep.lent and lockstep.puts_off(copy, message, now_s)):
+            lockstep.waiting.append((copy, message, now_s))
             self.renew_circuits()
 
     def renew_circuits(self) -> None:
@@ -347,9 +347,9 @@ class Run:
     def _catch_up(self) -> None:
         self._lockstep.recall(self._around.clock.now_s)
         while self._lockstep.waiting:
-            copy, message = self._lockstep.waiting.popleft()
+            copy, message, came_s = self._lockstep.waiting.popleft()
             self.speaker = copy.host.name
-            self._hear(copy, message)
+            self._hear(copy, message, came_s)
         self.speaker = None
 
     def _lend(self) -> None:
@@ -359,7 +359,7 @@ class Run:
             for stage in self._dataflow.loops:
                 self._lockstep.lend(stage, self._around.clock.now_s)
 
-    def _hear(self, copy: Copy, message: FromCopy) -> None:
+    def _hear(self, copy: Copy, message: FromCopy, came_s: float) -> None:
         if self._end_index is not None or copy.role is Role.RETIRED:
             return
         if type(message) is Lost and message.cause == "open":
@@ -376,7 +376,7 @@ class Run:
             opening.receive(copy, message)
             self._follow(opening)
             return
-        self._guard(copy, message)
+        self._guard(copy, message, came_s)
         if copy.role is Role.WORKING:
             self._take_early_blocks(copy.slot.marks.stage)
 
@@ -385,9 +385,9 @@ class Run:
             while (copy := self.roster.slots[marks.index].second) and (early := copy.stream.early):
                 if self._end_index is not None or early[0].first_step + early[0].count - 1 > marks.checked:
                     break
-                self._guard(copy, early.popleft(), is_due=True)
+                self._guard(copy, early.popleft(), self._around.clock.now_s, is_due=True)
 
-    def _guard(self, copy: Copy, message: FromCopy, is_due: bool = False) -> None:
+    def _guard(self, copy: Copy, message: FromCopy, came_s: float, is_due: bool = False) -> None:
         """Takes a message, and does what that may demand of the whole run."""
         try:
             if type(message) is not Outputs:
@@ -396,7 +396,7 @@ class Run:
                 if not is_due and self._feeder.puts_aside(copy, message):
                     self._has_early_blocks = True
                 else:
-                    self._take_outputs(copy, message)
+                    self._take_outputs(copy, message, came_s)
         except Inconsistent as error:
             self._rewind(error)
         except Outvoted:
@@ -426,13 +426,13 @@ class Run:
         status.computed_step = status.saved_step
         raise TakenBack(status)
 
-    def _take_outputs(self, copy: Copy, outputs: Outputs) -> None:
+    def _take_outputs(self, copy: Copy, outputs: Outputs, came_s: float) -> None:
         marks, saver = copy.slot.marks, self._saver
         repeated = outputs.first_step <= marks.real
         if not outputs.is_pure and self._note_impure(copy, outputs.first_step + outputs.count - 1):
             return
         try:
-            self._feeder.take(copy, outputs)
+            self._feeder.take(copy, outputs, came_s)
         except Differs as error:
             self._note_difference(copy, error)
             return

@@ -18,7 +18,7 @@ _MANY_RUNS, _REVIEW_GAP_S = 32, 0.5  # in lockstep, a review at each shift would
 _LOAN_S_A_RUN = 0.05  # so 20 recalls a second, until that would delay saving
 _LONG_LOAN_S, _LONGEST_LOAN_S = 1.5, 3.0
 _CALM_SHARE = 0.1
-_OPEN_LOAN_S = 0.2  # an open model's waits are seen only from recall to recall; see `ageing`
+_OPEN_LOAN_S = 0.2  # copies outside a circuit are fed at recalls, and an open one would notice longer waits
 
 
 @dataclass(slots=True)

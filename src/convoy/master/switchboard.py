@@ -30,9 +30,9 @@ class Switchboard:
         self._span_began_s = -inf
         self._send = send
 
-    def route(self, host: str, messages: Iterator[FromHost]) -> FromHost | None:
+    def route(self, host: str, messages: Iterator[FromHost], now_s: float) -> FromHost | None:
         """Takes messages up to the first that is for Python, and gives that."""
-        other = route(messages, host, self.routes, self.outboxes, self.opened, self.stirred, self.due)
+        other = route(messages, host, now_s, self.routes, self.outboxes, self.opened, self.stirred, self.due)
         if self.opened or self.stirred:
             self.on_news()
         return other

@@ -16,6 +16,7 @@ from math import inf
 APART_S = 1.05  # on hosts that have nothing in common
 FURTHER_APART_S = 2.0  # on one machine, scratch disk or shared path
 _WAIT_S = 1.0  # a model that notices less does so in any second copy, which is fed in blocks
+PROMPT_S = _WAIT_S / 2  # no longer gap may go unnoted: it is a wait, or could make one the run's own pace
 _NEAR_STEPS = 4096  # a model may act on a wait only in a later step
 _PACE_GAPS = 6  # if two of the last so many were over half as long, a gap is the run's own pace
 _KEPT_WAITS = 16
@@ -65,6 +66,11 @@ class Waits:
             self.last_step = max(self.last_step, step)
         self._gaps_s.append(gap_s)
         self.heard_s = now_s
+
+    def note_prompt(self, blocks: int, heard_s: float) -> None:
+        """So many have come by then, each within `PROMPT_S` of the one before."""
+        self._gaps_s.extend([0.0] * min(blocks, _PACE_GAPS))
+        self.heard_s = heard_s
 
     def note_takeover(self, step: int, now_s: float) -> None:
         """Nobody knows for how long the run has stood still."""

@@ -102,7 +102,7 @@ class Feeder:
         stream.early.append(outputs)
         return True
 
-    def take(self, copy: Copy, outputs: Outputs) -> None:
+    def take(self, copy: Copy, outputs: Outputs, came_s: float) -> None:
         """Accept a block of real rows, new or repeated. Raises Inconsistent, Differs or RowsWanted."""
         exact, slot, stream = self._exact, copy.slot, copy.stream
         marks, first, count = slot.marks, outputs.first_step, outputs.count
@@ -122,10 +122,10 @@ class Feeder:
             exact.take(marks, count, rows, outputs.digest)
             self._warnings.take(marks.index, outputs)
             slot.ageing.note(marks.real, self._clock.now_s)
-            slot.waits.note(first - 1, outputs.cpu_s, self._clock.now_s, has_own_pace=True)
+            slot.waits.note(first - 1, outputs.cpu_s, came_s, has_own_pace=True)
         else:
             if copy.apart_s:  # for every block, or a long replay would pass for a wait
-                copy.waits.note(first - 1, outputs.cpu_s, self._clock.now_s)
+                copy.waits.note(first - 1, outputs.cpu_s, came_s)
             if copy.apart_s and last > marks.given.get(copy.vote, -1):
                 copy.has_shared_a_wait |= slot.waits.were_shared(copy.waits, copy.placed_s, last)
                 if copy.restored_step and not slot.waits.allow_restore(copy.restored_step, marks.agreed):

@@ -20,7 +20,8 @@ typedef struct {
 struct Member {
     long long turn, sent, limit, window;
     Tally done, summed; /* the second goes up to the last block that came with an input sum */
-    double cpu_s;
+    double cpu_s, heard_s; /* the second is when its last rows came */
+    long long blocks;
     struct { long long wave, step; } owed[2]; /* its last step in the wave that has left, and in the next */
     int is_pure, source_count, reader_count;
     Rows *rows;
@@ -47,6 +48,7 @@ typedef struct {
     Wave *wave;
     bool is_open, is_due;
     long long last_step;
+    double longest_gap_s; /* rows that come later are for Python, which must know of each wait */
     Size member_count;
     Member *members;
 } Circuit;
@@ -119,12 +121,12 @@ static bool is_routine(const Member *member, PyObject *host, PyObject *outputs) 
 }
 
 /* 1 if it has taken the message, 0 if that is for Python, and -1 after an error. */
-static int take(PyObject *outputs, PyObject *host, const Board *board) {
+static int take(PyObject *outputs, PyObject *host, double now_s, const Board *board) {
     PyObject *route = is_a(&Outputs, outputs) ? PyDict_GetItem(board->routes, field_of(&Outputs, outputs, COPY)) : NULL;
     if (!route) return 0;
     Circuit *circuit = (Circuit *)PyTuple_GET_ITEM(route, 0);
     Member *member = circuit->members + PyLong_AsSsize_t(PyTuple_GET_ITEM(route, 1));
-    if (!circuit->is_open || !is_routine(member, host, outputs)) return 0;
+    if (!circuit->is_open || now_s - member->heard_s > circuit->longest_gap_s || !is_routine(member, host, outputs)) return 0;
     uint64_t digest = PyLong_AsUnsignedLongLong(field_of(&Outputs, outputs, DIGEST));
     double cpu_s = PyFloat_AsDouble(field_of(&Outputs, outputs, CPU_S));
     if (PyErr_Occurred()) return PyErr_Clear(), 0;
@@ -136,6 +138,7 @@ static int take(PyObject *outputs, PyObject *host, const Board *board) {
     memcpy(row_at(rows, rows->end), PyBytes_AS_STRING(block), PyBytes_GET_SIZE(block));
     Py_DECREF(block);
     rows->end += count, member->done.step += count, member->done.digest += digest, member->cpu_s += cpu_s;
+    member->heard_s = now_s, member->blocks++;
     if (input_sum != Py_None) {
         Py_XSETREF(member->input_sum, Py_NewRef(input_sum));
         member->summed = member->done;
@@ -152,12 +155,13 @@ static int take(PyObject *outputs, PyObject *host, const Board *board) {
 static PyObject *route(PyObject *module, PyObject *args) {
     PyObject *messages, *host, *message;
     Board board;
-    if (!PyArg_ParseTuple(args, "OUO!O!O!O!O!", &messages, &host, &PyDict_Type, &board.routes, &PyDict_Type, &board.outboxes, &PyDict_Type,
-                          &board.opened, &PyDict_Type, &board.stirred, &PyList_Type, &board.due))
+    double now_s;
+    if (!PyArg_ParseTuple(args, "OUdO!O!O!O!O!", &messages, &host, &now_s, &PyDict_Type, &board.routes, &PyDict_Type, &board.outboxes,
+                          &PyDict_Type, &board.opened, &PyDict_Type, &board.stirred, &PyList_Type, &board.due))
         return NULL;
     if (!PyIter_Check(messages)) return refuse(NULL, "the messages must be an iterator");
     while ((message = PyIter_Next(messages))) {
-        int taken = take(message, host, &board);
+        int taken = take(message, host, now_s, &board);
         if (!taken) return message;
         Py_DECREF(message);
         if (taken < 0) return NULL;
@@ -176,14 +180,14 @@ static PyObject *circuit_open(Circuit *circuit, PyObject *args) {
     for (Size i = 0; i < circuit->member_count; i++) {
         Member *member = circuit->members + i;
         PyObject *copy, *host;
-        if (!PyArg_ParseTuple(PyList_GET_ITEM(states, i), "UULLLLpLL", &copy, &host, &member->turn, &member->done.step, &member->sent,
-                              &member->limit, &member->is_pure, &member->stored_step, &member->snapshot_step))
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(states, i), "UULLLLpLLd", &copy, &host, &member->turn, &member->done.step, &member->sent,
+                              &member->limit, &member->is_pure, &member->stored_step, &member->snapshot_step, &member->heard_s))
             return NULL;
         if (!is_range(member->done.step, member->sent - member->done.step)) return refuse(NULL, "no such steps");
         Py_XSETREF(member->copy, Py_NewRef(copy));
         Py_XSETREF(member->host, Py_NewRef(host));
         Py_XSETREF(member->input_sum, Py_NewRef(Py_None));
-        member->done.digest = 0, member->summed = member->done, member->cpu_s = 0;
+        member->done.digest = 0, member->summed = member->done, member->cpu_s = 0, member->blocks = 0;
     }
     circuit->is_open = true, circuit->is_due = false;
     Py_RETURN_NONE;
@@ -195,8 +199,8 @@ static PyObject *circuit_close(Circuit *circuit, PyObject *unused) {
     circuit->is_open = false;
     for (Size i = 0; list && i < circuit->member_count; i++) {
         const Member *m = circuit->members + i;
-        PyObject *taken = Py_BuildValue("(Ld((LKO)(LKO)))", m->sent, m->cpu_s, m->summed.step, m->summed.digest, m->input_sum,
-                                        m->done.step, m->done.digest - m->summed.digest, Py_None);
+        PyObject *taken = Py_BuildValue("(LdLd((LKO)(LKO)))", m->sent, m->cpu_s, m->blocks, m->heard_s, m->summed.step, m->summed.digest,
+                                        m->input_sum, m->done.step, m->done.digest - m->summed.digest, Py_None);
         if (taken) PyList_SET_ITEM(list, i, taken);
         else Py_CLEAR(list);
     }
@@ -228,10 +232,11 @@ static bool lay_out(Circuit *circuit, Member *member, PyObject *layout) {
 
 static PyObject *circuit_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     PyObject *run, *layout;
-    if (!PyArg_ParseTuple(args, "UO!", &run, &PyTuple_Type, &layout)) return NULL;
+    double longest_gap_s;
+    if (!PyArg_ParseTuple(args, "UO!d", &run, &PyTuple_Type, &layout, &longest_gap_s)) return NULL;
     Circuit *circuit = (Circuit *)type->tp_alloc(type, 0);
     if (!circuit) return NULL;
-    circuit->run = Py_NewRef(run), circuit->layout = Py_NewRef(layout);
+    circuit->run = Py_NewRef(run), circuit->layout = Py_NewRef(layout), circuit->longest_gap_s = longest_gap_s;
     bool ok = (circuit->members = PyMem_Calloc(PyTuple_GET_SIZE(layout) + 1, sizeof(Member))) || PyErr_NoMemory();
     if (ok) circuit->member_count = PyTuple_GET_SIZE(layout);
     for (Size i = 0; ok && i < circuit->member_count; i++) ok = lay_out(circuit, circuit->members + i, PyTuple_GET_ITEM(layout, i));
