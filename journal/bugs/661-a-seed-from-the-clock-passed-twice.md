@@ -28,3 +28,4 @@ A seed that is drawn in mid-run was bug [702](702-a-clock-seed-in-mid-run.md), a
 A `rerun` on another day compares its rows with the first run's, and fails.
 
 **Test.** `test_a_seed_from_the_clock_fails_even_a_run_that_takes_less_than_a_second` in `tests/promises/test_computed_twice.py`.
+`test_an_open_model_with_a_seed_from_the_minute_is_not_repeatable` shows what is left, and is expected to fail.

@@ -1,0 +1,50 @@
+"""A host that errs alike in every step, and that no other checks."""
+
+import pytest
+from msgspec.structs import replace
+from support import toys
+from support.front import Cluster
+
+SCENARIO = toys.ring(["ash", "cedar"], 20)
+
+
+def start_faulty_host(cluster, **differences):
+    cluster.start_host("cedar-1", replace(toys.interface("cedar"), **differences))
+    host = cluster.hosts["cedar-1"]
+    host.make_group = lambda spec: toys.ToyGroup(spec, host.files, lambda what, step: what == "step")
+    cluster.run(5)
+
+
+def start_sound_hosts(cluster):
+    for name in "cedar-2", "cedar-3":
+        cluster.start_host(name, toys.interface("cedar"))
+    cluster.run(15)
+
+
+def finishes_wrongly(cluster):
+    (status,) = cluster.finish(cluster.submit([SCENARIO]))
+    return status.state == "finished" and cluster.rows(status.id) != toys.lockstep(SCENARIO)
+
+
+def test_one_whose_probe_shows_nothing_is_outvoted():
+    start_faulty_host(cluster := Cluster())
+    start_sound_hosts(cluster)
+    assert not finishes_wrongly(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5330: its rows pass for a platform")
+def test_so_is_one_that_probes_first_and_errs_there():
+    start_faulty_host(cluster := Cluster(), platform="with other rows in its probe")
+    start_sound_hosts(cluster)
+    assert not finishes_wrongly(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5331: a lone host confirms itself")
+def test_one_that_is_left_alone_finishes_no_run():
+    start_faulty_host(cluster := Cluster())
+    start_sound_hosts(cluster)
+    for name in "cedar-2", "cedar-3":
+        cluster.hosts[name].kill()
+    cluster.after(60, cluster.hosts["cedar-2"].start)
+    cluster.after(60, cluster.hosts["cedar-3"].start)
+    assert not finishes_wrongly(cluster)

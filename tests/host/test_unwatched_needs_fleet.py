@@ -1,0 +1,63 @@
+"""What a model takes of its host that neither its probe nor a watch shows."""
+
+import shutil
+import subprocess
+
+import pytest
+from support.lab import GAIN, U, Y
+from support.waiting import audit_entries, has_ended
+
+from convoy.fmi.probe.describe import unpack
+from convoy.fmi.probe.qualify import probe
+
+
+def up_with_a_small_disk(lab, megabytes, more=""):
+    """For its host's `data`, which does not hold the vault."""
+    lab.up(more=more)
+    lab.fleet("kill", "s-1").check_returncode()
+    data = lab.dir / "nodes/s-1/data"
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "disk", data], check=True)
+    lab.fleet("start", "s-1", "--wait").check_returncode()
+
+
+@pytest.mark.xfail(strict=False, reason="bug 661: its probe's instances all start within a minute")
+def test_an_open_model_with_a_seed_from_the_minute_is_not_repeatable(lab):
+    seeded = "fclose(tmpfile()); srand(time(0) / 60);"
+    fmu = lab.fmu("m", [Y], top="#include <time.h>", new=seeded, step="R[2] = rand();")
+    assert not probe(unpack(fmu, lab.folder / "m")).repeatable
+
+
+@pytest.mark.own_mounts
+@pytest.mark.skipif(not shutil.which("fallocate"), reason="needs fallocate")
+@pytest.mark.xfail(strict=False, reason="bug 5332: the disk never fills, so no watch sees it")
+def test_no_row_follows_a_programs_refused_request_for_disk(lab):
+    lab.fmu("m", [Y, GAIN], step='R[2] = R[3] == 1 || !system("fallocate -l 300M scratch && rm scratch");')
+    up_with_a_small_disk(lab, 256)
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}, step=1, stop=1))
+    status = lab.wait(run, lambda status: has_ended(status) or status["state"] == "stalled")
+    assert status["state"] != "finished" or lab.columns(run)["a.y"][-1] == 1
+
+
+@pytest.mark.xfail(strict=False, reason="bug 5336: a place costs what the probe took")
+def test_a_host_takes_no_second_run_while_the_first_fills_its_memory(lab):
+    lab.fmu("m", [U, Y, GAIN], leave="m->s.p = memset(malloc(R[3] * 1e6), 1, R[3] * 1e6);")
+    gate = lab.gate(10)
+    lab.up(more="cores = 8\nmemory_bytes = 200_000_000\ndefaults.images = false")
+    file = lab.scenario("run", {"a": ("m", "parameters.gain = 150")}, step=1, stop=20, more=gate.unit("a.u"))
+    lab.wait(lab.submit(file), gate.reached)
+    second = lab.wait(lab.submit(file), lambda status: gate.reached(status) or "memory" in str(status))
+    assert not gate.reached(second)
+
+
+@pytest.mark.own_mounts
+@pytest.mark.xfail(strict=False, reason="bug 5339: an image takes the last of the disk")
+def test_images_that_do_not_fit_end_no_open_model(lab):
+    noise = "long *p = m->s.p = malloc(R[3] * 1e6); for (long i = 0; i < R[3] * 125000; i++) p[i] = random();"
+    lab.fmu("pack", [U, Y, GAIN], leave=noise, step="for (volatile int i = 0; i < 2e6; i++);")
+    lab.fmu("open", [U, Y], new="fclose(tmpfile());", step="usleep(5000);")
+    up_with_a_small_disk(lab, 80, "cores = 8\nrecovery_target_s = 1")
+    run = lab.submit(
+        lab.scenario("run", {"a": ("pack", "parameters.gain = 150"), "b": "open"}, step=1, stop=4000)
+    )
+    lab.wait(run, lambda status: has_ended(status) or audit_entries(lab.dir, "failed"))
+    assert not [each["detail"] for each in audit_entries(lab.dir, "failed")]
