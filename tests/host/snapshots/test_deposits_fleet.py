@@ -31,7 +31,7 @@ def test_images_false_deletes_those_of_a_paused_run(lab, vault_fails):  # bug 26
 
     lab.fmu("m", [U, Y], step="R[2] += 1; for (volatile int i = 0; i < 400000; i++);")
     lab.up(more="recovery_target_s = 0.1")
-    run, node = lab.submit(lab.scenario("run", {"x": "m"}, stop=10_000)), lab.dir / "nodes/s-1"
+    run, node = lab.submit(lab.scenario("run", {"x": "m"}, stop=1_000_000)), lab.dir / "nodes/s-1"
     until(images, 60)
     lab.convoy("pause", run.rpartition("-")[0]).check_returncode()
     lab.wait(run, lambda status: status["state"] == "queued")
