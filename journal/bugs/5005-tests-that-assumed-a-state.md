@@ -18,6 +18,7 @@
 **Not traced.** Each failed once under stops of up to 2 s, and never without:
 
 - `test_a_host_that_dies_late_costs_no_replay_from_step_0` counted four starts before its kill, and not two. Stops in a row may have cost its hosts their links.
+- In `test_runs_take_the_last_seats_in_order`, a unit was rebuilt as its run was handed over, while another supplier's host was stopped. The checker's tests now get no stops, as their records lack them.
 - `test_it_opens_on_the_broken_check...` found an empty page for 90 s, while the browser itself was being stopped.
 
 **Warnings of collected coroutines.** A simulated broker that is killed drops its tasks, some before their first step. Python warned of 189 of those in one run. `pyproject.toml` ignores that warning for the brokers' own classes, so it would also hide a forgotten `await` there. Mypy's strict mode finds those.
