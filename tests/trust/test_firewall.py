@@ -118,7 +118,7 @@ def marked_fmu(folder):
     # Without `dprintf`, and alone in its group, it is pure. Only then does a run go on from its image.
     source = content["sources/model.c"].decode().replace("dprintf(", "(void)(")
     content["sources/model.c"] = source.replace("bool resumes =", MARKED_STEP, 1)
-    content["resources/quirk"] = "slow"
+    content["resources/quirk"] = "plain"
     content["resources/table.csv"] = MARKERS["resource"]
     content["modelDescription.xml"] = content["modelDescription.xml"].replace(
         b'name="limit"', b'name="inner.%s"' % MARKERS["description"].encode()

@@ -128,9 +128,8 @@ async def test_a_host_refuses_what_was_not_published(tmp_path):
 async def test_no_message_makes_a_host_touch_a_path(tmp_path):
     target = tmp_path / "target"
     async with host_and_liar(tmp_path) as liar:
-        async with asyncio.timeout(30):  # as it starts, it stores its own statement beside its credentials
-            while not any(tmp_path.glob("host/data/stated-*")):
-                await asyncio.sleep(0.05)
+        for own in "host/data/stated-*", "host/credentials/vault-secret":  # it writes these as it starts
+            await until(lambda own=own: any(tmp_path.glob(own)))
         before, echo = set(find(tmp_path)), liar.spec("echo")
         for path in str(target), "../../../../target", f"a\0{target}":
             for spec in (
