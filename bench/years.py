@@ -23,7 +23,7 @@ from msgspec import msgpack, structs
 
 from bench.backlog import tiny
 from bench.support import Fleet, add_program, arguments, first_difference, machine, running
-from convoy.broker.storage.sqlite_store import _crc, _record_crc
+from convoy.broker.storage.sqlite_store import IS_NO_SPARE, _crc, _record_crc
 from convoy.client.api import Client
 from convoy.client.api.submitting import load_scenarios
 from convoy.errors import Unavailable
@@ -76,7 +76,8 @@ def age(batch: str, copies: range, store: Path) -> None:
                 position = directory.length, directory.epochs[-1][0]
                 put(DIRECTORY, Record(*position, record.kind, record.mark, msgpack.encode(entry)))
         put_row("heads", DIRECTORY, msgpack.encode(directory))
-        put_row("broker", "logs", b"%d" % db.execute("SELECT count(*) FROM heads").fetchone())
+        count = db.execute(f"SELECT count(*) FROM heads WHERE {IS_NO_SPARE}").fetchone()
+        put_row("broker", "logs", b"%d" % count)
 
 
 def brokers(fleet: Fleet) -> dict[str, dict[str, Any]]:

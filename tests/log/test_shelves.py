@@ -197,11 +197,35 @@ def test_a_store_without_a_sound_index_opens_whole_and_gets_a_new_one(lone, sql)
     assert lone.ends() == {log: log for log in logs}
 
 
-@pytest.mark.parametrize("harm", ["UPDATE heads SET crc = 0", "DELETE FROM heads"])
-def test_a_shelved_logs_lost_head_is_found_by_the_scrub_and_costs_the_witness(lone, harm):
+HARMS = ["UPDATE heads SET crc = 0", "DELETE FROM heads"]
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_shelved_logs_damaged_head_costs_nothing_and_is_mended(lone, harm):  # bug 5286
     lone.end(LOGS)
     lone.run(10)
     lone.restart(f"{harm} WHERE name = '{LOGS[3]}'")
+    lone.run(200)
+    assert lone.ends() == {log: log for log in LOGS}
+    lone.end(["later-1"])
+    lone.restart("DELETE FROM broker WHERE name GLOB 'index*'")  # so it reads every head, and no spare
+    assert lone.stored.current and lone.stored.heads.keys() == {*LOGS, "later-1"}
+
+
+def test_a_spare_head_is_never_older_than_its_log(lone):
+    lone.end(LOGS)
+    lone.run(10)
+    lone.logs._state.replicas[LOGS[3]].involve(["newcomer"])
+    lone.run(10)
+    lone.restart(f"DELETE FROM heads WHERE name = '{LOGS[3]}'")
+    assert "newcomer" in lone.logs._state.replicas[LOGS[3]].head.involved
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_shelved_logs_lost_head_is_found_by_the_scrub_and_costs_the_witness(lone, harm):
+    lone.end(LOGS)
+    lone.run(10)
+    lone.restart(f"{harm} WHERE name IN ('{LOGS[3]}', 'spare {LOGS[3]}')")
     with pytest.raises(Damaged, match=LOGS[3]):
         lone.run(40)
     lone.restart()

@@ -72,7 +72,7 @@ class OldStore:
         self.cluster = sqlite_store.read_cluster(self._query)
 
     def logs(self) -> list[str]:
-        rows = self._query("SELECT CAST(name AS BLOB) FROM heads")
+        rows = self._query(f"SELECT CAST(name AS BLOB) FROM heads WHERE {sqlite_store.IS_NO_SPARE}")
         names = [(name or b"").decode(errors="replace") for (name,) in rows]
         self.is_damaged |= not all(map(self.head, names))
         return names

@@ -1,7 +1,8 @@
 """A broker's logs on disk: one SQLite database, with our own checksum on every row.
 
     records  log, index, epoch, kind, mark, and data of up to 65 MiB
-    heads    a log's length, epochs and members (`model.Head` in MessagePack), or that it is deleted
+    heads    a log's length, epochs and members (`model.Head` in MessagePack), or that it is deleted.
+             A shelved log's is not in memory, so it has a second row, `spare LOG`, with the same checksum
     broker   the broker's name, its counts and stamps, what it knows of its peers (`model.Ledger`), and the
              index that spares a start most of the heads (`head_index`)
     litter   the index from which a log's rows are still to be removed
@@ -35,6 +36,8 @@ from convoy.log.model import Batch, Put, Record, Stored
 FORMAT_VERSION = 1
 STAMP_BYTES = 16
 SWEEP_BYTES = 4 << 20  # wiping writes as much again
+IS_NO_SPARE = "name NOT GLOB 'spare *'"  # of a row of `heads`
+_SPARE = "spare "
 _WAL = "logs.sqlite-wal"
 _CLOSED_NOTE = "logs.closed"  # the store was closed, and left no write-ahead log
 _SWEEP_ROWS = 512
@@ -93,6 +96,7 @@ class Disk:
         self._stamp = bytes(STAMP_BYTES)
         self._index = HeadIndex()
         self._reads_all_heads = False  # as it opens, since one of them may be damaged
+        self._to_mend: set[str] = set()  # shelved logs of whose heads only the spare could be read
         self._put_since_failing: dict[tuple[str, int], bool] = {}  # records that could not be read
         self.litter: dict[str, int] = {}  # for each log, the index from which its rows are yet to be removed
         self.damage: Damaged | None = None
@@ -168,13 +172,16 @@ class Disk:
         if self.damage:
             raise self.damage  # a failed read may have cut short the work that this batch is of
         stamp, litter = os.urandom(STAMP_BYTES), dict(self.litter)
+        mended = self._to_mend.copy()
         try:
             with self._writer:
+                self._copy_heads(mended, _SPARE, "")
                 self._write(batch, stamp, litter)
         except sqlite3.DatabaseError as error:
             self._wiping = False
             raise self._failure(error) from error
         self.litter = litter
+        self._to_mend -= mended
         self._index.committed(batch)
         for change in batch.changes if self._put_since_failing else ():
             if isinstance(change, Put) and (change.log, change.record.index) in self._put_since_failing:
@@ -206,9 +213,13 @@ class Disk:
         return int(unused[0][0]) if unused else 0
 
     def head(self, log: str) -> bytes:
-        with suppress(OSError):
-            if head := read_head(self._query, log):
-                return head
+        for row in (log, _SPARE + log):
+            with suppress(OSError):
+                if head := read_head(self._query, log, row):
+                    if row != log and log not in self._to_mend:
+                        logger.warning("the head of %s is damaged, and is mended from its spare", log)
+                        self._to_mend.add(log)
+                    return head
         raise self._note_damage(f"the head of {log} cannot be read")
 
     def record(self, log: str, index: int) -> Record | None:
@@ -308,7 +319,7 @@ class Disk:
             if heads.keys() == index.awake:
                 self._index = index
                 return heads
-        heads = self._intact_rows("heads")
+        heads = self._intact_rows(f"heads WHERE {IS_NO_SPARE}")
         self._index = HeadIndex(heads)
         return heads
 
@@ -333,8 +344,11 @@ class Disk:
         self._sweep(litter)
         heads = {log: head for log, head in batch.heads.items() if head}
         self._delete_rows("heads", batch.heads.keys() - heads.keys())
+        if batch.shelves:  # some logs may have left theirs
+            self._delete_rows("heads", [_SPARE + log for log in batch.heads if log not in self._index.awake])
         if not self._index.is_stored:
             self._writer.execute("DELETE FROM broker WHERE name GLOB ?", (head_index.ROWS,))
+            self._writer.execute("DELETE FROM heads WHERE name GLOB ?", (f"{_SPARE}*",))
         own, dropped = self._index.changes(batch, stamp)
         self._delete_rows("broker", dropped)
         own["name"] = self._name.encode()
@@ -344,7 +358,13 @@ class Disk:
         if batch.ledger is not None:
             own["ledger"] = batch.ledger
         self._put_rows("heads", heads)
+        self._copy_heads(batch.shelved, "", _SPARE)
         self._put_rows("broker", own)
+
+    def _copy_heads(self, logs: Collection[str], from_prefix: str, to_prefix: str) -> None:
+        if logs:
+            rows = "SELECT ? || value, crc, data FROM json_each(?) CROSS JOIN heads ON name = ? || value"
+            self._writer.execute(f"REPLACE INTO heads {rows}", (to_prefix, json.dumps([*logs]), from_prefix))
 
     def _sweep(self, litter: dict[str, int]) -> None:
         """Removes some dropped records. All at once, a deleted night would hold up every commit for long."""
@@ -418,8 +438,8 @@ def read_record(query: Callable[..., list[Any]], log: str, index: int) -> Record
     return None
 
 
-def read_head(query: Callable[..., list[Any]], log: str) -> bytes | None:
-    rows = query("SELECT crc, CAST(data AS BLOB) FROM heads WHERE name = ?", log)
+def read_head(query: Callable[..., list[Any]], log: str, row: str = "") -> bytes | None:
+    rows = query("SELECT crc, CAST(data AS BLOB) FROM heads WHERE name = ?", row or log)
     return next((data for crc, data in rows if data and crc == _crc(log.encode(), data)), None)
 
 
