@@ -29,7 +29,7 @@ _NAMES = {number: name for name, number in NUMBERS.items()}
 # None tells the time: clock.c answers those before they come to the kernel.
 ALLOWED = """
     read write writev fchdir readv pread64 pwrite64 lseek fsync fdatasync ftruncate
-    mprotect munmap mremap brk rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack restart_syscall
+    munmap mremap brk rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack restart_syscall
     set_robust_list set_tid_address exit exit_group clock_getres nanosleep sched_yield
     getrandom sysinfo sched_getaffinity getcpu umask sendfile copy_file_range fadvise64
 """
@@ -37,6 +37,8 @@ _MAPPING_KINDS = 0x4014F  # shared or private, of huge pages, growing, or at a l
 # So with these, if an argument has one of some values under a mask.
 ALLOWED_IF = {
     "mmap": (3, _MAPPING_KINDS, [mmap.MAP_PRIVATE]),
+    # Not PROT_GROWSDOWN, by which ld.so makes the stack executable. That fails here, and nowhere else.
+    "mprotect": (2, 0x01000000, [0]),
     "futex": (1, 0x7F, [1, 10]),  # to wake. With one thread, only the host's clock could end a wait
     "clock_nanosleep": (1, 0xFFFFFFFF, [0]),  # for a span, and not until a time
     "madvise": (2, 0xFFFFFFFF, [0, 3, 4, 14, 15]),  # MADV_DONTNEED, and hints
