@@ -1,6 +1,5 @@
 """A real host, and a broker that asks it for what its owner does not allow."""
 
-import asyncio
 import resource
 import struct
 import subprocess
