@@ -83,10 +83,10 @@ def test_a_wrong_fingerprint_is_no_vote_and_the_next_copy_shows_its_rows_at_once
     assert log.status().saved_step < 200
     doubting = world.masters._runs[log.job.id]._feeder
 
-    def noting(feeder, copy, outputs):
+    def noting(feeder, copy, outputs, came_s):
         if feeder is doubting and copy.slot.marks.units == ["u1"]:  # a run that goes back gets another
             briefs.append(outputs.brief)
-        take(feeder, copy, outputs)
+        take(feeder, copy, outputs, came_s)
 
     monkeypatch.setattr(Feeder, "take", noting)
     world.finish()
