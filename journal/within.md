@@ -14,7 +14,7 @@ Take a Float64 wire with no resolution that lies in a loop across suppliers. Its
 - S is the largest of the signal's range so far, 0.001 of its largest size so far, and 0.01 of its `nominal`, or of 1.
 - D is its RMS change in a step, over at most the last 512 rows.
 
-Every other input is exact, and so are all in step 1, which a difficult start takes before any scout can.
+Every other input is exact, and so are all in step 1, which a difficult start takes before any scout can. Version 4 [narrowed this](narrower-bands.md) for gears and limits.
 
 | Where | What |
 | --- | --- |

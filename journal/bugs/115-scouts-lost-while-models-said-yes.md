@@ -10,7 +10,9 @@ supplier's other hosts. Later runs still try, since other parameters may take an
 
 **Cost.** One run with unusual parameters marks its build for good. That changes forecasts and notes, and no run.
 
-**Still open,** with a test that is expected to fail: before the build's first run, nothing is said. We built two probes that go on for 0.25 s, in windows of 256 steps, and offered seven models on a fleet.
+**Undone** by [5405](5405-lost-scouts-stuck-to-a-build.md), as it changed runs after all.
+
+**Still open,** with a test that is expected to fail: only a run says so. We built two probes that go on for 0.25 s, in windows of 256 steps, and offered seven models on a fleet.
 One believes the first call that ends a sealed scout. The other takes that step for real, and goes on as a run would. Wrong answers of `models` are in bold:
 
 | The model looks for a file | Keeps its scouts in a run | As it is | Sealed | With real steps |

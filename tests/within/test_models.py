@@ -182,4 +182,4 @@ def test_this_version_of_the_algorithm_keeps_its_bits(lag, tmp_path):
     ash, birch = offers(lag)
     plans = (resolve(scenario_of(tmp_path), [ash, replace(birch, is_large=each)]) for each in (False, True))
     rows = b"".join(plain(plan, lag) for plan in plans)
-    assert (Within(0).version, hashlib.sha256(rows).hexdigest()[:16]) == (3, "30ed6d37d2a43421")
+    assert (Within(0).version, hashlib.sha256(rows).hexdigest()[:16]) == (4, "d3c62097a9e12643")

@@ -1,8 +1,9 @@
-"""Which inputs `[coupling]` gives a band, and how wide that is. Written from journal/within.md."""
+"""Which inputs `[coupling]` gives a band, and how wide that is. Written from docs/coupling.md."""
 
 import math
 from collections import deque
 from collections.abc import Iterable
+from typing import Any
 
 _CHANGE_ROWS = 512
 
@@ -18,6 +19,18 @@ def in_loops_across_suppliers(
             upstream[consumer] |= upstream[producer]
     loops = {unit: {other for other in upstream[unit] if unit in upstream[other]} for unit in suppliers}
     return {(a, b) for a, b in pairs if b in loops[a] and len({suppliers[unit] for unit in loops[a]}) > 1}
+
+
+def is_continuous(variable: Any) -> bool:
+    """Both ends of a connection with a band are such doubles."""
+    return variable.type in ("Real", "Float64") and variable.variability in (None, "continuous")
+
+
+def passes_a_limit(variable: Any, given: float, exact: float) -> bool:
+    """Whether only the given value lies beyond the input's declared min or max."""
+    low = float(variable.min or getattr(variable.declaredType, "min", None) or -math.inf)
+    high = float(variable.max or getattr(variable.declaredType, "max", None) or math.inf)
+    return given < low <= exact or exact <= high < given
 
 
 class Band:

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from convoy.checker.bands import Band, in_loops_across_suppliers
+from convoy.checker.bands import Band, in_loops_across_suppliers, is_continuous, passes_a_limit
 from convoy.checker.instance import Instance
 
 Row = list[Any]
@@ -63,6 +63,7 @@ class System:
         for event in scenario.get("events", []):
             name, _, variable = event["input"].partition(".")
             self._events[name].append((variable, event))
+        self._is_whole: dict[str, bool] = {}  # by UNIT.INPUT: its signal, as last read
         self._bands = self._find_bands(scenario["coupling"]) if "coupling" in scenario else {}
 
     def _find_bands(self, coupling: dict[str, float]) -> dict[str, tuple[Band, int, float]]:
@@ -76,7 +77,7 @@ class System:
         for pair, (name, wire, column, variable) in zip(ends, wires, strict=True):
             if pair in loose and isinstance(column, int) and "resolution" not in wire and not wire["is_sum"]:
                 output = self.outputs[wire["from"]][1]
-                if {output.type, self.units[name].variables[variable].type} <= {"Real", "Float64"}:
+                if is_continuous(output) and is_continuous(self.units[name].variables[variable]):
                     nominal = float(output.nominal or getattr(output.declaredType, "nominal", None) or 1)
                     band = Band(coupling["within"], coupling.get("within_change", 0.0), nominal)
                     bands[wire["to"]] = band, column, abs(wire.get("factor", 1.0))
@@ -87,7 +88,10 @@ class System:
         for variable, exact in inputs.items():
             if (target := f"{name}.{variable}") in self._bands:
                 (band, _, factor), given = self._bands[target], float(self._scenario["given"][target][k])
-                if given != exact and not abs(given - exact) <= factor * band.width:
+                is_near = abs(given - exact) <= factor * band.width and not self._is_whole[target]
+                has_events = any(variable == each for each, _ in self._events[name])
+                passes = not has_events and passes_a_limit(self.units[name].variables[variable], given, exact)
+                if given != exact and (passes or not is_near):
                     raise ValueError(f"in step {k}, {target} got {given!r}, which is too far from {exact!r}")
                 inputs[variable] = given
         return inputs
@@ -167,6 +171,7 @@ class System:
                 for each in later:  # `sum` would make up for rounding
                     value = float(value) + each
                 value /= len(read)
+                self._is_whole[wire["to"]] = value.is_integer()
             if "factor" in wire or "offset" in wire:
                 value = wire.get("factor", 1.0) * value + wire.get("offset", 0.0)
             if wire["is_sum"]:

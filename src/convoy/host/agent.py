@@ -15,7 +15,7 @@ from convoy.host.load.shared_replay_cost import SharedReplays
 from convoy.host.models.library import Library
 from convoy.host.owner.config import HostConfig, chosen
 from convoy.host.snapshots.schedule import series_of, take_due
-from convoy.scenario.model.interface import SCOUT_DIFFERS, SCOUTS_LOST
+from convoy.scenario.model.interface import SCOUT_DIFFERS
 from convoy.wire.messages.access_policy import Statement
 from convoy.wire.messages.hosting import MOST_STUCK, Brokers, Elsewhere, Load, Offer, Pulse, Stuck
 from convoy.wire.messages.receipts import Receipt
@@ -103,10 +103,8 @@ class Agent(Hosting):
                 self.unlike_scouts.add(interface.sha256)
             elif interface.sha256 in self.unlike_scouts and (interface.scouts or interface.scouts_problem):
                 interface = replace(interface, scouts=False, scouts_problem=SCOUT_DIFFERS)
-            elif interface.sha256 in self.lost_scouts and interface.scouts:
-                interface = replace(interface, scouts=False, scouts_problem=SCOUTS_LOST)
             models[index] = replace(model, interface=interface)
-        distrusted = sorted(self.unfaithful), sorted(self.unlike_scouts), sorted(self.lost_scouts)
+        distrusted = sorted(self.unfaithful), sorted(self.unlike_scouts)
         room = config.cores, config.memory_bytes
         unready = sorted(self.library.unready)
         offer = Offer(models, *room, self.statement, *distrusted, unready, self.library.coming)
@@ -196,7 +194,6 @@ class Agent(Hosting):
                 if not self.unlike_scouts.issuperset(message.unlike_scouts):
                     self.unlike_scouts.update(message.unlike_scouts)
                     self.on_unfaithful()
-                self.note_lost_scouts(message.lost_scouts)
                 if is_question:
                     self._report(broker)
             case Tally():

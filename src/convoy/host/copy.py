@@ -41,7 +41,7 @@ from convoy.host.unit_clocks import UnitClocks
 from convoy.host.workers.init_transcript import Transcript
 from convoy.host.workers.pending_replies import PendingReplies
 from convoy.host.workers.stuck_worker import StuckWatch
-from convoy.scenario.model.interface import SCOUT_DIFFERS, USES_THE_SYSTEM
+from convoy.scenario.model.interface import SCOUT_DIFFERS
 from convoy.scenario.model.plan import GroupSpec, UnitSpec
 from convoy.wire.formats import warned_steps
 from convoy.wire.messages.hosting import Message, Stuck
@@ -95,8 +95,6 @@ class HostingAgent(Protocol):
     copies: dict[str, "HostedCopy"]
 
     def trusts_snapshots(self, spec: GroupSpec, are_images: bool) -> bool: ...
-
-    def note_lost_scouts(self, builds: set[str]) -> None: ...
 
     def note_loaded(self, place: Reserve) -> None: ...
 
@@ -373,9 +371,6 @@ class HostedCopy:
                     message.rows = fingerprint(message.rows)
             elif type(message) is Scouted:
                 message.held_s = now_s - self._guessed_s
-                # Nothing shows which of several builds it was.
-                if message.off and message.off.startswith(USES_THE_SYSTEM) and len(self._builds) == 1:
-                    self._agent.note_lost_scouts(self._builds)
                 meter.scout_cpu_s += message.cpu_s
                 self._scout_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s

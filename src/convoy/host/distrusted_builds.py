@@ -1,4 +1,4 @@
-"""Keeps on a host's disk the builds whose snapshots or scouts have given wrong rows, or that lost scouts.
+"""Keeps on a host's disk the builds whose snapshots or scouts have given wrong rows.
 
 Brokers hold them only in memory, and tell a host that has lost its disk.
 """
@@ -14,11 +14,9 @@ from convoy.vault.access import in_thread
 logger = logging.getLogger(__name__)
 
 FILE, _SCOUTS_FILE = "unfaithful-builds", "builds-without-scouts"  # in the host's data folder
-_LOST_FILE = "builds-that-lost-scouts"
 _NEWS = {
     FILE: "snapshots have given wrong rows, so these builds get no more",
     _SCOUTS_FILE: "scouts have given wrong rows, so these builds get no more",
-    _LOST_FILE: "these builds have lost their scouts in a run",
 }
 
 
@@ -28,11 +26,7 @@ class DistrustedBuilds:
     def __init__(self, agent: Agent) -> None:
         self._agent = agent
         self._writing: asyncio.Task[None] | None = None
-        self._lists = {
-            FILE: agent.unfaithful,
-            _SCOUTS_FILE: agent.unlike_scouts,
-            _LOST_FILE: agent.lost_scouts,
-        }
+        self._lists = {FILE: agent.unfaithful, _SCOUTS_FILE: agent.unlike_scouts}
         agent.on_unfaithful = self._note_change
 
     async def load(self) -> None:

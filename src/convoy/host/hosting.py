@@ -1,7 +1,7 @@
 """The life of copies on a host: reserved, given seats, started, attached to a master, and ended."""
 
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from functools import partial
 
 from convoy.host.admission.reservations import Places
@@ -55,8 +55,7 @@ class Hosting:
         self.draining = self.disk_failed = self.disk_hangs = False
         self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows
         self.unlike_scouts: set[str] = set()  # builds from which a scout has differed, in a probe or a run
-        self.lost_scouts: set[str] = set()  # builds that lost theirs in a run. Later runs still try.
-        self.on_unfaithful: Callable[[], None] = lambda: None  # one of those three has grown
+        self.on_unfaithful: Callable[[], None] = lambda: None  # one of those two has grown
         self.on_room: Callable[[], object] = lambda: None  # a `review` is due before the next tick
         self.deposits = Deposits(shell)
         self.copies: dict[str, HostedCopy] = {}
@@ -96,11 +95,6 @@ class Hosting:
             if answer := answer_to(place):
                 self._cancel(place)
                 self.shell.send(broker, answer)
-
-    def note_lost_scouts(self, builds: Collection[str]) -> None:
-        if not self.lost_scouts.issuperset(builds):
-            self.lost_scouts.update(builds)
-            self.on_unfaithful()
 
     def trusts_snapshots(self, spec: GroupSpec, are_images: bool) -> bool:
         vouched = are_images or all(chosen(self.config.exact_state, unit.model) for unit in spec.units)

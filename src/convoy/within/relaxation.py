@@ -42,7 +42,7 @@ class Accepted(NamedTuple):
     first_step: int
     signals: Cells  # a row for each step, with the plan's coupled signals
     inputs: Cells  # a row for each step, with its banded inputs. After a failure, also one for that step
-    failing: int | None  # the group whose model fails in the step after the last, on inputs in their bands
+    failing: int | None  # the group whose model fails in the step after the last, on that step's exact inputs
     error: str | None = None  # of a run that must end here, as its rounds could not go on
 
     @property
@@ -204,13 +204,18 @@ def _new_span(plan: Plan, done_step: int, last_step: int, history: Cells, extent
             columns.append(rows.reshape(-1, len(table.columns))[:, cells])
             places |= {(producer, cell): at for at, cell in enumerate(cells, len(places))}
             signals += [(form_of("Int64"), 1.0, 0.0, 0.0)] * len(cells)  # no model sees them
-    banded = set(coupled.banded)
+    limits = dict(zip(coupled.banded, coupled.limits, strict=True))
     members = [
         (
             sum(signal.group == index for signal in coupled.signals),
             group.spec.units[0].stride,
             [
-                (places[source.producer, source.cell], (index, cell) in banded, *source.reading)
+                (
+                    places[source.producer, source.cell],
+                    (index, cell) in limits,
+                    limits.get((index, cell), (0.0, 0.0)),
+                    *source.reading,
+                )
                 for cell, source in enumerate(group.sources)
             ],
         )

@@ -338,6 +338,25 @@ def test_a_scout_that_is_killed_costs_one_window(bench):
 
 
 @pytest.mark.usefixtures("either_way")
+def test_scouts_that_are_killed_before_their_first_step_are_not_held_against_their_model(bench, monkeypatch):
+    group, begin = bench.lag("plain"), ScoutProcess.begin
+
+    def killed_at_once(process, window):
+        os.kill(process.pid, signal.SIGSTOP)
+        began = begin(process, window)
+        os.kill(process.pid, signal.SIGKILL)
+        return began
+
+    monkeypatch.setattr(scouts, "QUEUED_FORK_S", math.inf)
+    with monkeypatch.context() as patch:
+        patch.setattr(ScoutProcess, "begin", killed_at_once)
+        for _ in range(4 * scouts.STRIKES):
+            assert group.scout(pack(INPUTS), len(INPUTS), 60).failed == "lost"
+    assert (group.scouts_off, scouted(group, INPUTS)) == (None, lag(INPUTS))
+    group.close()
+
+
+@pytest.mark.usefixtures("either_way")
 @pytest.mark.parametrize("quirk", ["threads", "reads_file", "maps_file"])
 def test_a_model_that_reaches_outside_its_memory_gets_no_scouts_and_no_harm(bench, quirk):
     results = []

@@ -1,12 +1,9 @@
-"""What `models` and `check` say of an open model that loses its scouts only after the probe's last step."""
+"""An open model that loses its scouts only after the probe's last step."""
 
 import json
-import time
 
 import pytest
 from support.lab import U, Y
-
-from convoy.scenario.model.interface import SCOUTS_LOST
 
 
 @pytest.fixture
@@ -23,17 +20,12 @@ def problems(lab):
     return {model["name"]: model.get("scouts_problem") for model in models}
 
 
-def test_a_build_that_has_lost_its_scouts_is_known_for_it(lab, scenario):
+def test_a_run_that_loses_its_scouts_takes_them_from_no_later_run(lab, scenario):
     (loop,) = lab.wait(lab.submit(scenario))["loops"]
     assert "uses files" in loop["scouts_off"]
-    deadline_s = time.monotonic() + 60
-    while problems(lab) != {"a": SCOUTS_LOST, "b": None}:
-        assert time.monotonic() < deadline_s, problems(lab)
-    checked = lab.convoy("check", scenario)
-    assert "without scouts, as x (s) could have none: in a run" in checked.stdout + checked.stderr
-    while len(list(lab.dir.glob("nodes/s-*/data/builds-that-lost-scouts"))) < 2:
-        assert time.monotonic() < deadline_s
-        time.sleep(0.1)
+    later = lab.convoy("submit", scenario, "--wait", "--set", "stop=1", "--set", "coupling.within=1e-5")
+    assert later.returncode == 0, later.stderr
+    assert problems(lab) == {"a": None, "b": None}
 
 
 @pytest.mark.xfail(strict=True, reason="bug 115: only a run shows what a model does after the probe's steps")

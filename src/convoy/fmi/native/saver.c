@@ -32,7 +32,7 @@ static __attribute__((noreturn)) void serialize_and_end(const Scout *copy, Unit 
     if (!seal_calls(copy)) scout_end(NOT_SEALED, errno);
     bool ok = unit_serialize(copy->loop, unit, &bytes, &head.size);
     if (!ok) strcpy(head.problem, copy->loop->failure.detail);
-    _exit(!(write_all(copy->reply_fd, (char *)&head, sizeof head) && ok && write_all(copy->reply_fd, bytes, head.size)));
+    scout_exit(!(write_all(copy->reply_fd, (char *)&head, sizeof head) && ok && write_all(copy->reply_fd, bytes, head.size)));
 }
 
 /* False, with no refusal, if the copy ended without a word. */

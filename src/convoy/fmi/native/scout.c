@@ -5,6 +5,7 @@
 #include <math.h>
 #include <sched.h>
 #include <signal.h>
+#include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/param.h>
 #include <sys/prctl.h>
@@ -33,15 +34,22 @@ typedef struct {
 bool scouts_are_siblings;
 static volatile Board *board;
 
+void scout_exit(int status) {
+    for (;;) OWN_CALL(SYS_exit_group, status);
+}
+
 void scout_end(Ending ending, int64_t detail) {
     board->detail = detail;
     board->ending = ending;
-    _exit(0);
+    scout_exit(0);
 }
 
 static void on_crash(int signal, siginfo_t *facts, void *context) {
     if (signal != SIGSEGV || !clock_answer_trap(context)) scout_end(CRASHED, signal);
 }
+
+/* It runs before the handlers of the worker's libraries, which might close files or wait for threads. */
+static void on_models_exit(int status, void *unused) { scout_end(CRASHED, SIGABRT); }
 
 /* The worker's handlers make no sense here, and a crash on a wild guess deserves no core dump. */
 static void replace_signal_handlers(void) {
@@ -162,11 +170,12 @@ static __attribute__((noinline, noreturn)) void live(Scout scout) {
 #ifdef RUNNER
     OWN_CALL(SYS_arch_prctl, SET_CPUID, 1); /* in a virtual machine, that trap makes each wake-up cost 35 µs more */
 #endif
+    on_exit(on_models_exit, NULL);
     Probe *probe = scout.rewinds ? probe_new(&scout) : NULL;
     if ((scout.rewinds && !rewind_begin(&scout, __builtin_frame_address(0))) || !seal_calls(&scout))
         scout_end(NOT_SEALED, errno);
     serve(scout, probe);
-    _exit(0);
+    scout_exit(0);
 }
 
 size_t scout_lay_out(Scout *scout, char *shared) {

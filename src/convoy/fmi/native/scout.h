@@ -60,6 +60,7 @@ size_t scout_lay_out(Scout *, char *shared); /* gives that memory's size, and se
 pid_t scout_clone(const Scout *, bool as_sibling); /* returns 0 in the copy, where seal_calls is still to come */
 pid_t scout_fork(Scout, int shared_fd);
 bool read_all(int fd, void *buffer, size_t size);
+void scout_exit(int status) __attribute__((noreturn)); /* the seal takes any other exit for a model's crash */
 void scout_end(Ending, int64_t detail) __attribute__((noreturn));
 
 /* probe.c */

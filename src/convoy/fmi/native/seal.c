@@ -19,6 +19,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <sys/sysinfo.h>
 #include <sys/time.h>
 #include <time.h>
 #include <ucontext.h>
@@ -133,10 +134,18 @@ static bool tell_time(int call, const long argument[4], long *result) {
     return false;
 }
 
+/* qsort asks how much memory the machine has, once in a process. As for the time, the kernel writes to our stack. */
+static bool tell_memory(struct sysinfo *to, long *result) {
+    struct sysinfo facts;
+    if (!to || OWN_CALL(SYS_sysinfo, &facts)) return false;
+    return *to = facts, *result = 0, true;
+}
+
 /* Answers in the kernel's place. */
 static bool answer(int call, const long argument[4], long *result) {
     if (call == SYS_getpid) return *result = real_process, true;
     if (call == SYS_gettid) return *result = real_thread, true;
+    if (call == SYS_sysinfo) return tell_memory((void *)argument[0], result);
     if (call == SYS_rt_sigaction && !map_is_fixed)
         return *result = OWN_CALL(call, argument[0], argument[1], argument[2], argument[3]) ? -errno : 0, true;
 #ifdef WINE
@@ -156,7 +165,7 @@ static void on_forbidden_call(int signal, siginfo_t *call, void *context) {
         return;
     }
     switch (call->si_syscall) {
-    case SYS_tgkill: scout_end(CRASHED, SIGABRT);
+    case SYS_tgkill: case SYS_exit_group: scout_end(CRASHED, SIGABRT);
     case SYS_brk: case SYS_mmap: case SYS_munmap: case SYS_mremap: case SYS_madvise: case SYS_rt_sigaction:
         if (map_is_fixed) scout_end(MAP_CHANGED, call->si_syscall);
     }
@@ -187,12 +196,13 @@ bool seal_calls(const Scout *scout) {
         ON_FD(write, scout->reply_fd, allow),
         OURS(mprotect),
         OURS(clock_gettime),
+        OURS(sysinfo),
 #ifdef RUNNER
         OURS(openat), OURS(pread64), OURS(fstat), OURS(close), /* for scout_folder.c */
         OURS(rt_sigaction), WHEN(rt_sigaction, 0, ~0u, SIGSEGV, end), /* or it could wait for the guard */
 #endif
         ALWAYS(rt_sigreturn, allow),
-        ALWAYS(exit_group, allow),
+        OURS(exit_group),
         ON_OUTPUT(write, allow),
         ON_OUTPUT(writev, allow),
         ON_OUTPUT(lseek, allow),

@@ -24,9 +24,10 @@ class Ending(enum.IntEnum):
     FORBIDDEN_CALL = 2
     MAP_CHANGED = 3
     NOT_SEALED = 4
-    VANISHED = 5  # killed, or it exited, or it had blocked the signal that would have told why
+    VANISHED = 5  # it had blocked the signal that would have told why
     HUNG = 6  # it was late, for whatever reason
     STUCK = 7  # one step of its model outlasted the window's patience
+    KILLED = 8  # from outside, as for want of memory
 
 
 class Window(NamedTuple):
@@ -84,6 +85,14 @@ class ScoutProcess(Line):
         with suppress(ProcessLookupError):
             os.kill(self.pid, signal.SIGKILL)
         self.close()
+
+    def was_killed(self) -> bool:
+        """Of one that has vanished. It is already exiting, so our own signal leaves its status as it is."""
+        with suppress(ProcessLookupError, ChildProcessError):
+            os.kill(self.pid, signal.SIGKILL)
+            end = os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOWAIT | _ANY_CHILD)
+            return bool(end and (end.si_code, end.si_status) == (os.CLD_KILLED, signal.SIGKILL))
+        return False
 
     def reap(self, wait: bool) -> float | None:
         """After `kill`: the CPU time that no answer has counted, or None while it is still exiting."""

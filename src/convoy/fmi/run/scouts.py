@@ -99,8 +99,12 @@ class Scouts:
                 else:
                     return None
             answer = Answer(*fields)
+            if process.ending == Ending.VANISHED and process.was_killed():
+                process.ending = Ending.KILLED
             if process.ending or self._strikes:
-                self._judge(process, answer.count > window.exact_count)
+                # A patient window is a coupled run's, all of whose rows are guesses.
+                crashed_on_a_guess = bool(window.patience_s) and process.ending == Ending.CRASHED
+                self._judge(process, crashed_on_a_guess or answer.count > window.exact_count)
             if process.ending:
                 self.drop()
                 answer = answer._replace(failed=answer.failed and _failure(process))
@@ -168,15 +172,15 @@ class Scouts:
             time.sleep(0.001)
         return False
 
-    def _judge(self, process: ScoutProcess, took_a_step: bool) -> None:
+    def _judge(self, process: ScoutProcess, was_guessing: bool) -> None:
         """One forbidden call may come from a wild guess, or from a table that is loaded once."""
         ending = process.ending
         if _rewinding_failed(process):
             self._failed_rewinders = self._failed_rewinders + 1 if process.rewound < REWINDS_THAT_PAY else 0
             return
-        # A window's first row is no guess. A crash there is most likely a write to shared memory.
+        # A crash on a row that is no guess is most likely a write to shared memory.
         struck = ending == Ending.FORBIDDEN_CALL or (
-            not took_a_step and ending in (Ending.CRASHED, Ending.VANISHED)
+            not was_guessing and ending in (Ending.CRASHED, Ending.VANISHED)
         )
         self._strikes = self._strikes + 1 if struck else 0
         if self._strikes >= STRIKES:

@@ -60,8 +60,11 @@ class Bands:
             given = span.inputs[:steps, columns].view(np.float64)
             read = [places[group.sources[cell].producer, group.sources[cell].cell] for cell in cells]
             widths = np.column_stack([width(place) for place in read])
+            low, high = np.array(self._coupled.limits)[columns].T
             with np.errstate(all="ignore"):
-                fits = (given == exact) | (abs(given - exact) <= widths)
+                passes = ((given < low) & (exact >= low)) | ((given > high) & (exact <= high))
+                is_near = (abs(given - exact) <= widths) & (exact != np.rint(exact))
+                fits = (given == exact) | (is_near & ~passes)
             stride = group.spec.units[0].stride
             if not fits[-span.first_step % stride :: stride].all():
                 raise AssertionError(f"an input of {group.spec.units[0].name} lies outside its band")

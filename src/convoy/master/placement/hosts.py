@@ -47,7 +47,6 @@ class Hosts:
         self._unfaithful: defaultdict[str, set[str]] = defaultdict(set)  # by supplier: builds' hashes
         self._rationed: dict[str, set[str]] = {}  # by supplier: the models that have seats on any host
         self._unlike_scouts: defaultdict[str, set[str]] = defaultdict(set)  # likewise
-        self._lost_scouts: defaultdict[str, set[str]] = defaultdict(set)
         self.customers: defaultdict[str, set[str]] = defaultdict(set)  # by supplier
         self.shares: dict[str, float] = {}  # by company
 
@@ -72,7 +71,6 @@ class Hosts:
         host.offer, host.connected, host.quiet_s = offer, True, 0.0
         self.distrust_snapshots(host.supplier, offer.unfaithful)
         self._unlike_scouts[host.supplier].update(offer.unlike_scouts)
-        self._lost_scouts[host.supplier].update(offer.lost_scouts)
         host.models = {(m.interface.name, m.interface.sha256): m for m in offer.models}
         offers = (m for each in self.by_supplier[host.supplier] for m in each.models.values())
         self._rationed[host.supplier] = {m.interface.name for m in offers if m.seats is not None}
@@ -196,13 +194,12 @@ class Hosts:
         hosts = [each for each in self.by_supplier[supplier] if each.reachable]
         cores = {host: host.offer.cores for host in hosts if not host.load.draining}
         all_cores, rest_s = sum(cores.values()), 0 if self.is_watched(supplier) else REST_S
-        lists = self._unfaithful, self._unlike_scouts, self._lost_scouts
-        unfaithful, unlike, lost = (sorted(each[supplier]) for each in lists)
+        unfaithful, unlike = sorted(self._unfaithful[supplier]), sorted(self._unlike_scouts[supplier])
         shares = {name: each for name, each in self.shares.items() if name in self.customers[supplier]}
 
         def pulse(host: Host) -> Pulse:
             heir_cores = max(all_cores - cores.get(host, 0.0), 0.0)
-            return Pulse(now_s, heir_cores, unfaithful, unlike, lost, rest_s, shares)
+            return Pulse(now_s, heir_cores, unfaithful, unlike, rest_s, shares)
 
         return pulse
 

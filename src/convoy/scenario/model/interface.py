@@ -22,7 +22,6 @@ VariableType = Literal[
 ]  # fmt: skip
 FLOATS = ("Float64", "Float32")
 SCOUT_DIFFERS = "a copy of the model gives other outputs than the model"  # a `scouts_problem` that is final
-SCOUTS_LOST = "in a run, it used files, threads, shared memory or other processes while it stepped"
 USES_THE_SYSTEM = "a model uses "  # how a worker's reason for that begins
 
 LARGE_STATES = 200

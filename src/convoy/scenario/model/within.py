@@ -4,7 +4,7 @@ from msgspec import Struct, field
 
 from convoy.scenario.model.interface import VariableType
 
-VERSION = 3
+VERSION = 4
 """Of the algorithm in the package `within`, which picks each input's value in its band."""
 
 LOCKSTEP_STEPS = 1
@@ -54,6 +54,7 @@ class Coupled(Struct, frozen=True):
     groups: int  # so many of the plan's first
     signals: tuple[Signal, ...]  # in the order of a saved row
     banded: tuple[tuple[int, int], ...]  # a group, and a cell of its input row
+    limits: tuple[tuple[float, float], ...]  # for each: its declared min and max, in its signal's unit
     # The groups of large models. They go only in every third round, and linear models stand in for them.
     costly: tuple[int, ...] = ()
 

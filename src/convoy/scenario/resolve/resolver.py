@@ -16,7 +16,7 @@ from convoy.scenario.model import (
     validation,
 )
 from convoy.scenario.model.definition import Scenario, Unit, at, placed
-from convoy.scenario.model.interface import FLOATS, SCOUTS_LOST, Interface, Variable
+from convoy.scenario.model.interface import FLOATS, Interface, Variable
 from convoy.scenario.model.plan import EDITION, Connection, Group, Heading, Inlet, Plan, Stated, Table
 from convoy.scenario.quantities.table_columns import headings_of, table_columns
 from convoy.scenario.resolve import checks, labels, renumbering, stop_conditions, timing, vehicle_units
@@ -95,7 +95,7 @@ def notes(plan: Plan) -> list[str]:
         for group in loop if len(loop) > 1 else ():
             said += [
                 f"expect the loop of {members} to run without scouts, as {name} ({group.supplier}) "
-                f"could have none{'' if why == SCOUTS_LOST else ' when it was probed'}: {why}"
+                f"could have none when it was probed: {why}"
                 for name, why in group.scouts_problems
             ]
     return said

@@ -82,7 +82,6 @@ class Offer(Message):
     statement: Statement | None = None  # None: what it stated last still stands
     unfaithful: Builds = []
     unlike_scouts: Builds = []
-    lost_scouts: Builds = []  # in a run, by what their models did
     unready: list[str] = []  # models whose files it has yet to prepare. A predecessor may stand in as current
     coming: list[
         tuple[str, str]
@@ -148,7 +147,6 @@ class Pulse(Message):
     heir_cores: Amount = 0.0  # of the supplier's other hosts, which would take this one's groups
     unfaithful: Builds = []
     unlike_scouts: Builds = []
-    lost_scouts: Builds = []
     rest_s: RestSeconds = 0.0  # if not 0, no run here needs the supplier, and the next may be so far off
     shares: dict[str, CompanyShare] = {}  # of those that have one, and have had a run with the supplier here
 

@@ -21,8 +21,9 @@ static void *zeros(Size count, size_t size) {
 
 static bool read_pin(const Relaxation *r, Pin *pin, PyObject *fields) {
     Conversion *change = &pin->conversion;
-    if (!PyArg_ParseTuple(fields, "ip" SCHEDULE_FORMAT "idddp", &pin->signal, &pin->is_banded, SCHEDULE_FIELDS(pin->schedule),
-                          &change->form, &change->resolution, &change->factor, &change->offset, &change->narrow))
+    if (!PyArg_ParseTuple(fields, "ip(dd)" SCHEDULE_FORMAT "idddp", &pin->signal, &pin->is_banded, &pin->minimum, &pin->maximum,
+                          SCHEDULE_FIELDS(pin->schedule), &change->form, &change->resolution, &change->factor, &change->offset,
+                          &change->narrow))
         return false;
     if (pin->signal < 0 || pin->signal >= (pin->is_banded ? r->own_signals : r->signal_count) || !schedule_is_sound(&pin->schedule) ||
         schedule_row(&pin->schedule, r->first + 1, schedule_count(&pin->schedule, r->first + 1) - 1) < r->base)

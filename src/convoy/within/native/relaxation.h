@@ -35,6 +35,7 @@ typedef struct {
     Schedule schedule;
     Conversion conversion;
     int computes, is_banded;
+    double minimum, maximum; /* as its model declares them, in the signal's unit */
     Conversion reading; /* of the cell that the unit gets */
     double gain;        /* from the signal's unit to that cell's */
 } Pin;
@@ -72,6 +73,7 @@ static inline double larger(double a, double b) { return b > a ? b : a; }
 static inline double as_double(Cell cell) { return (FloatCell){cell}.wide; }
 static inline Cell as_cell(double value) { return (FloatCell){.wide = value}.bits; }
 static inline bool is_double(const Signal *signal) { return signal->reading.form == DOUBLE_FORM; }
+static inline bool is_whole(double value) { return value == rint(value); }
 static inline Size block_of(Size step) { return (step - 1) / BLOCK_STEPS; }
 
 static inline Cell *row_of(const Relaxation *r, Cell *rows, Size step) { return rows + (step - r->base) * r->signal_count; }
@@ -91,6 +93,17 @@ static inline Cell exact_input(const Relaxation *r, const Pin *pin, Cell *rows, 
 static inline double size_of(const Signal *signal) {
     return larger(larger(signal->high - signal->low, 0.001 * larger(signal->high, -signal->low)), 0.01 * signal->nominal);
 }
+
+/* Whether a pin may get `given` for `exact`. A whole number may be a gear or a flag, which its model compares. */
+static inline bool may_take(const Pin *pin, Cell given, Cell exact, double band) {
+    double value = as_double(given), right = as_double(exact);
+    if (given == exact) return true;
+    if (!pin->is_banded || !(fabs(right - value) <= band) || is_whole(right)) return false;
+    return (value >= pin->minimum || right < pin->minimum) && (value <= pin->maximum || right > pin->maximum);
+}
+
+/* A failure counts only on its step's exact inputs, as a limit that no file declares may lie within a band. */
+static inline bool failed_in(const Member *member, Size step) { return member->has_failed && step == member->answered + 1; }
 
 static inline double pin_scale(const Relaxation *r, const Pin *pin) { return pin->gain * r->signals[pin->signal].scale; }
 

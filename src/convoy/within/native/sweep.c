@@ -18,10 +18,11 @@ static void find_scales(Relaxation *r) {
 }
 
 /* A unit keeps its last pass for as long as all that pass's inputs still lie in their bands. */
-static bool keeps_inputs(const Member *member, const Cell *old, const Cell *new, const double *bands) {
+static bool keeps_inputs(const Member *member, Size step, const Cell *old, const Cell *new, const double *bands) {
     for (int p = 0; p < member->pin_count; p++) {
         const Pin *pin = member->pins + p;
-        if (old[p] != new[p] && !(pin->is_banded && fabs(as_double(new[p]) - as_double(old[p])) <= bands[pin->signal])) return false;
+        if (old[p] == new[p]) continue;
+        if (!pin->is_banded || failed_in(member, step) || !may_take(pin, old[p], new[p], bands[pin->signal])) return false;
     }
     return true;
 }
@@ -44,15 +45,17 @@ static void guess_inputs(const Relaxation *r, Member *member, Size step, const d
     }
     for (int p = 0; p < member->pin_count; p++) new[p] = exact_input(r, member->pins + p, r->guesses, step);
     if (step <= member->changed && step <= member->answered + member->has_failed) {
-        if (keeps_inputs(member, old, new, bands)) {
+        if (keeps_inputs(member, step, old, new, bands)) {
             memcpy(new, old, size);
             return;
         }
         member->changed = step;
     }
-    for (int p = 0; p < member->pin_count; p++) {
+    for (int p = 0; p < member->pin_count && !failed_in(member, step); p++) {
         const Pin *pin = member->pins + p;
-        if (pin->is_banded && r->signals[pin->signal].trend) new[p] = shortened(new[p], bands[pin->signal]);
+        if (!pin->is_banded || !r->signals[pin->signal].trend) continue;
+        Cell rounded = shortened(new[p], bands[pin->signal]);
+        if (may_take(pin, rounded, new[p], bands[pin->signal])) new[p] = rounded;
     }
 }
 
@@ -79,7 +82,7 @@ static void correct(const Relaxation *r, Member *member, Size step) {
         double change = 0, value = as_double(*guess);
         for (int u = 0; u < unknowns; u++) change += member->weights[o * unknowns + u] * terms[u];
         results[o] = 0;
-        if (change == 0 || !isfinite(value + change)) continue;
+        if (change == 0 || !isfinite(value + change) || is_whole(value)) continue; /* a mode or a stop most likely stays */
         *guess = as_cell(bounded(r->signals + s, value, change));
         results[o] = as_double(*guess) - value;
     }
@@ -112,7 +115,7 @@ static void extrapolate(Relaxation *r, const Member *member, Size step, Size end
         if (step == last + 1) {
             double before = as_double(row_of(r, r->guesses, last - back)[s]);
             double new = value - before, old = before - as_double(row_of(r, r->guesses, last - 2 * back)[s]);
-            signal->slope = fabs(new - old) < fabs(new) / 2 ? new / back : 0;
+            signal->slope = fabs(new - old) < fabs(new) / 2 && !is_whole(value) ? new / back : 0;
         }
         double line = value + (step - last) * signal->slope;
         if (signal->slope && isfinite(line)) *guess = as_cell(line * value < 0 ? 0 : line);

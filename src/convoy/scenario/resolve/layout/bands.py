@@ -1,7 +1,9 @@
 """Pins which inputs of a scenario get a band, and how long its spans are."""
 
 import math
-from collections.abc import Iterable
+import sys
+from collections.abc import Callable, Iterable
+from functools import lru_cache
 
 from msgspec.structs import replace
 
@@ -14,6 +16,7 @@ from convoy.text import listed
 
 _SPAN_CELLS = 1 << 21  # a master holds a span's inputs and signals twice, and logs them as one record
 _MOST_CELLS = 8192  # of the coupled units' input rows and signals together
+_LARGEST = sys.float_info.max
 
 
 def pinned(within: Within, layout: Layout, couplings: Iterable[Coupling]) -> Coupled | None:
@@ -33,15 +36,18 @@ def pinned(within: Within, layout: Layout, couplings: Iterable[Coupling]) -> Cou
             f"and there are none of {listed(lacking)}"
         )
     signals, narrowed = dict[tuple[int, int], Signal](), set[tuple[str, int, int]]()
+    allowed: dict[tuple[str, int, int], tuple[float, float]] = {}  # inputs may share a cell
     for each in couplings:
         producer, first = layout.places[each.signal]
         if each.consumer in names and producer < len(groups) and each.consumer != each.producer:
             for cell in range(first + each.source.cell, first + each.source.cell + each.input.cells):
                 signals[producer, cell] = Signal(producer, cell, each.output.type, each.output.nominal or 1.0)
-                # A sum is exact, as its terms' bands would add up. It may share a cell with another input.
-                is_discrete = each.output.discrete or each.input.discrete or each.input.tunable
-                if each.input.type != "Float64" or each.wire.term or is_discrete:
+                if _is_exact(each):
                     narrowed.add((each.consumer, producer, cell))
+                    continue
+                low, high = _allowed(each.input.minimum, each.input.maximum, each.arithmetic)
+                least, most = allowed.get((each.consumer, producer, cell), (low, high))
+                allowed[each.consumer, producer, cell] = max(low, least), min(high, most)
     banded = tuple(
         (index, cell)
         for index, group in enumerate(groups)
@@ -54,7 +60,40 @@ def pinned(within: Within, layout: Layout, couplings: Iterable[Coupling]) -> Cou
     limits.require(cells, _MOST_CELLS, "connected inputs and outputs of coupled units")
     within = replace(within, span_steps=min(within.span_steps, _SPAN_CELLS // cells))
     costly = tuple(index for index, name in enumerate(names) if name in layout.large)
-    return Coupled(within, len(groups), tuple(signals[place] for place in sorted(signals)), banded, costly)
+    sources = ((names[index], groups[index].sources[cell]) for index, cell in banded)
+    bounds = tuple(allowed[name, source.producer, source.cell] for name, source in sources)
+    ordered = tuple(signals[place] for place in sorted(signals))
+    return Coupled(within, len(groups), ordered, banded, bounds, costly)
+
+
+def _is_exact(coupling: Coupling) -> bool:
+    """A sum is, as its terms' bands would add up. A model may act on any change of a discrete input."""
+    is_discrete = coupling.output.discrete or coupling.input.discrete or coupling.input.tunable
+    return coupling.input.type != "Float64" or bool(coupling.wire.term) or is_discrete
+
+
+@lru_cache(maxsize=4096)
+def _allowed(
+    minimum: float | None, maximum: float | None, conversion: tuple[float, float] | None
+) -> tuple[float, float]:
+    """The least and the largest value of a signal that keep an input within these limits."""
+    low, high = -_LARGEST if minimum is None else minimum, _LARGEST if maximum is None else maximum
+    if not conversion:
+        return float(low), float(high)
+    factor, offset = conversion
+    least = -_largest(lambda value: -value * abs(factor) + offset >= low)
+    most = _largest(lambda value: value * abs(factor) + offset <= high)
+    return (least, most) if factor >= 0 else (-most, -least)
+
+
+def _largest(fits: Callable[[float], bool]) -> float:
+    """By halving, as undoing a conversion can miss by a last bit."""
+    low, high = -_LARGEST, _LARGEST
+    if fits(high):
+        return high
+    while low < (middle := low / 2 + high / 2) < high:
+        low, high = (middle, high) if fits(middle) else (low, middle)
+    return low
 
 
 def _check(within: Within) -> None:

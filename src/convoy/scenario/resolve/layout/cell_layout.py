@@ -225,8 +225,9 @@ class Layout:
 
 
 def _as_column(variable: Variable) -> Variable:
-    """A nominal says nothing of a result, whose columns are compared with those of earlier releases."""
-    return replace(variable, nominal=None) if variable.nominal is not None else variable
+    """These two say nothing of a result, whose columns are compared with those of earlier releases."""
+    is_plain = variable.nominal is None and not variable.discrete
+    return variable if is_plain else replace(variable, nominal=None, discrete=False)
 
 
 def _overrides(part: elements.Part, effects: list[Effect]) -> tuple[tuple[Override, ...], list[Effect]]:
