@@ -100,7 +100,7 @@ def every_copy_is_decided_afresh(patch):
 
 def a_restored_copy_gives_new_rows(monkeypatch):
     monkeypatch.setattr("convoy.master.copies.copy.Copy.is_unbroken", True)
-    monkeypatch.setattr("convoy.master.run.Run._note_impure", lambda run, copy: False)
+    monkeypatch.setattr("convoy.master.run.Run._note_impure", lambda *_: False)
 
 
 def one_copy_is_enough(monkeypatch):
