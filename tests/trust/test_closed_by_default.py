@@ -94,10 +94,11 @@ def test_a_change_needs_no_restart_and_ends_the_units_that_it_forbids(tmp_path):
         assert not seen(night.client, "ash/slow")
 
         path.write_text(good.replace("customers = []", "seats = 1"))
-        night.until(batch, lambda now: now.state == "running" and now.saved_step > run.saved_step + 10)
+        # With one seat, a run saves no row before its last step.
+        night.until(batch, lambda now: now.state == "running" and now.computed_step > run.computed_step + 10)
         second = night.client.submit(scenario("t", 5, {"a": "ash/slow"})).batch
-        step = night.client.status(batch)[0].saved_step
-        night.until(batch, lambda now: now.saved_step > step + 50)
+        step = night.client.status(batch)[0].computed_step
+        night.until(batch, lambda now: now.computed_step > step + 50)
         assert night.client.status(second)[0].state == "queued"
         night.client.cancel(batch)
         assert night.client.wait(second)[0].state == "finished"
