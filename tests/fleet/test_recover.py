@@ -150,6 +150,9 @@ def test_a_run_outlives_the_loss_of_a_majority_once_its_supplier_and_its_custome
             until(lambda home=home: not processes.is_running(home))
             for _ in range(2):
                 convoy("host", "move", text, cwd=home)
+            assert [each.name for each in home.glob("keys/former-clusters/*")] == [
+                Credentials.load(stale).cluster
+            ]
             assert "# Agreed with them\n" in (home / "host.toml").read_text()
             start("host", home)
         until(lambda: status().state == "finished")
@@ -234,7 +237,7 @@ def test_an_interrupted_recovery_is_no_source_and_its_repeat_starts_afresh(order
 def interrupt(order, where):
     with (
         patch(f"convoy.{where}", side_effect=OSError(28, "No space left on device", "here")),
-        pytest.raises(ConvoyError, match="No space"),
+        pytest.raises(ConvoyError, match="No space" + ".*repeat the command" * ("Recovery" in where)),
     ):
         recovering.recover(order)
 

@@ -127,8 +127,8 @@ async def test_a_host_refuses_what_was_not_published(tmp_path):
 async def test_no_message_makes_a_host_touch_a_path(tmp_path):
     target = tmp_path / "target"
     async with host_and_liar(tmp_path) as liar:
-        for own in "host/data/stated-*", "host/credentials/vault-secret":  # it writes these as it starts
-            await until(lambda own=own: any(tmp_path.glob(own)))
+        for own in "data/stated-*", "data/heard-*", "credentials/vault-secret":  # its start writes these
+            await until(lambda own=own: any(tmp_path.glob(f"host/{own}")))
         before, echo = set(find(tmp_path)), liar.spec("echo")
         for path in str(target), "../../../../target", f"a\0{target}":
             for spec in (

@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 from support.supplier import host_config
 
+from convoy.host.owner.config import FORMER_CLUSTERS
 from convoy.host.snapshots.open_vault import Storage
 from convoy.host.snapshots.store import Snapshots
 from convoy.vault.series import Series, series_name
@@ -39,3 +40,21 @@ def test_neither_pushes_out_or_deletes_the_others_snapshots(tmp_path, is_of_0_7)
 
     asyncio.run(story())
     assert not list(tmp_path.glob("real/vault/*/snapshots/*/*"))
+
+
+def test_a_host_that_has_moved_deletes_what_it_stored_before(tmp_path):  # bug 5008
+    before = host_config(tmp_path / "before")
+    moved = host_config(tmp_path / "moved", vault=before.vault)
+    (moved.credentials / FORMER_CLUSTERS).mkdir()
+    (moved.credentials / FORMER_CLUSTERS / Storage(before).signer.cluster).touch()
+    (state := tmp_path / "state").write_text("5")
+
+    async def story():
+        with closing(Snapshots(before)) as then, closing(Snapshots(moved)) as now:
+            await then.store("run", 0, 5, state)
+            assert list(tmp_path.glob("before/vault/*/snapshots/*/*"))
+            now.forget("run", 0)
+            await now.idle()
+
+    asyncio.run(story())
+    assert not list(tmp_path.glob("before/vault/*/snapshots/*/*"))

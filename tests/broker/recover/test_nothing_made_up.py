@@ -1,5 +1,8 @@
 """A recovery makes up no deletion or expiry, heeds every mark, and names whatever is missing."""
 
+import os
+import threading
+
 import pytest
 from msgspec import structs
 from sim import admission
@@ -200,3 +203,15 @@ def test_two_ways_to_one_folder_are_not_two_archives(tmp_path, exists):  # bug 5
     settings.check([str(tmp_path / "a"), str(tmp_path / "c")], is_redundant=False)
     with pytest.raises(ValueError, match="the same place twice"):
         settings.check([str(tmp_path / "a"), str(tmp_path / "b")], is_redundant=False)
+
+
+def test_an_archive_that_hangs_keeps_no_broker_from_starting(monkeypatch):  # bug 5007
+    resolve, is_back = os.path.realpath, threading.Event()
+    monkeypatch.setattr(
+        os.path, "realpath", lambda at: at if at == "/hung" and is_back.wait(60) else resolve(at)
+    )
+    (checking := threading.Thread(target=settings.check, args=(["/hung", "/sound"], False))).start()
+    checking.join(30)
+    has_returned = not checking.is_alive()
+    is_back.set()
+    assert has_returned

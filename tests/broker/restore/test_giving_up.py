@@ -28,11 +28,7 @@ def test_the_rows_that_are_left_stay_readable_and_a_new_run_goes_on_from_them(ho
     cut(cluster, cluster.hosts)
     cluster.run(1)
     kept = LogCopy(*held_by(cluster[survivor], run)).served_step
-    assert cluster.status([run], "b1")[0].state == "stalled" and kept > 0
-    if kept == STEPS:  # its master has survived, and gone on to the end without saving
-        give_up(cluster)
-        assert cluster.finish([run])[0].state == "finished" and cluster.rows(run) == right
-        return
+    assert cluster.status([run], "b1")[0].state == "stalled" and 0 < kept < STEPS
     preview = cluster.demand(admin.GiveUp(LOST), "b1", OPERATOR).text
     assert run in preview and "Nothing was changed" in preview
     cluster.run(5)

@@ -1,6 +1,8 @@
 """The key `archive`, which is the same in broker.toml, a deployment's file and a fleet's."""
 
 import os
+import threading
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -53,6 +55,7 @@ class Place(S3, frozen=True, kw_only=True, omit_defaults=True):
             raise Refused(f"archive: {self.at}: {error}") from None
 
 
+_LOOK_S = 3.0
 Setting = _Location | Place | list[_Location | Place] | None
 
 
@@ -76,12 +79,17 @@ def _identity(place: Place, here: bool) -> object:
     """The same for two links to one folder, even before it is made, and for two mounts of it."""
     if not (here and place.is_folder):
         return os.path.normpath(place.at), place.endpoint
-    path = Path(os.path.realpath(place.at))
-    try:
-        above = next(each for each in (path, *path.parents) if each.exists())
-        return above.stat().st_dev, above.stat().st_ino, path.relative_to(above)
-    except OSError:  # a broker starts with an archive that is out of order
-        return path
+    found: list[object] = [os.path.normpath(place.at)]
+
+    def look() -> None:
+        with suppress(OSError):
+            found.append(path := Path(os.path.realpath(place.at)))
+            above = next(each for each in (path, *path.parents) if each.exists())
+            found.append((above.stat().st_dev, above.stat().st_ino, path.relative_to(above)))
+
+    (looking := threading.Thread(target=look, daemon=True)).start()
+    looking.join(_LOOK_S)  # a broker starts with an archive that is out of order, or hangs
+    return found[-1]
 
 
 def check(setting: Setting, is_redundant: bool, here: bool = True) -> None:

@@ -3,13 +3,15 @@
 from pathlib import Path
 
 import tomlkit
+from cryptography import x509
 
 from convoy.errors import Refused, Unavailable
 from convoy.host.links.allowed_addresses import Reach
 from convoy.host.owner import config, status_file
 from convoy.wire.link import enrolment
 from convoy.wire.link.route import Route
-from convoy.wire.trust.key_files import rewrite
+from convoy.wire.trust.identity import CA_FILE, cluster_of
+from convoy.wire.trust.key_files import read_certificates, rewrite
 
 
 async def move(text: str, path: Path) -> dict[str, str]:
@@ -27,6 +29,7 @@ async def move(text: str, path: Path) -> dict[str, str]:
     route = Route(settings.proxy, settings.ca_file, Reach(settings).vet)
     try:
         with status_file.locked(settings, f"the agent of {settings.name} is running; stop it first"):
+            _note_former_cluster(settings.credentials, invitation)
             await enrolment.move(invitation, settings.name, settings.credentials, route)
             if not (brokers := await enrolment.proven_brokers(invitation, route)):
                 raise Unavailable("no broker of the invitation answers just now; repeat the command")
@@ -38,3 +41,11 @@ async def move(text: str, path: Path) -> dict[str, str]:
             f"{error.filename or path}: {error.strerror}; mend that, and repeat the command"
         ) from None
     return brokers
+
+
+def _note_former_cluster(credentials: Path, invitation: enrolment.Invitation) -> None:
+    """Its snapshots are named after it, and are still to be deleted."""
+    root = read_certificates(credentials / CA_FILE)[0]
+    if root != x509.load_der_x509_certificate(invitation.ca_der):
+        (credentials / config.FORMER_CLUSTERS).mkdir(exist_ok=True)
+        (credentials / config.FORMER_CLUSTERS / cluster_of(root)).touch()

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from convoy.host.base.io_interface import StateName
-from convoy.host.owner.config import HostConfig
+from convoy.host.owner.config import FORMER_CLUSTERS, HostConfig
 from convoy.host.snapshots.kept import KeptStates
 from convoy.host.snapshots.open_vault import Storage
 from convoy.host.snapshots.schedule import LARGE_BYTES
@@ -85,6 +85,7 @@ class Snapshots:
 
     def __init__(self, config: HostConfig) -> None:
         self._storage = Storage(config)
+        self._former_clusters = [each.name for each in (config.credentials / FORMER_CLUSTERS).glob("*")]
         self._small = self._storage.share(weight=1), asyncio.Semaphore(16)
         self._large = self._storage.share(weight=8), asyncio.Semaphore(1)
         self._kept = KeptStates(config, self._storage)
@@ -237,12 +238,11 @@ class Snapshots:
         for key in list(self._chains):
             self._drop_chain(key)
 
-    def _series(self, run: str, group: int, share: Share | None = None) -> Series:
+    def _series(self, run: str, group: int, share: Share | None = None, cluster: str = "") -> Series:
         """A recovered cluster has the same runs, and perhaps the same vault. Raises OSError."""
         signer = self._storage.signer
-        return Series(
-            share or self._storage.vault, KIND, series_name(f"{signer.cluster}/{run}/{group}"), signer
-        )
+        name = series_name(f"{cluster or signer.cluster}/{run}/{group}")
+        return Series(share or self._storage.vault, KIND, name, signer)
 
     def _old_series(self, run: str, group: int) -> Series:
         """As releases up to 0.7.0 named it."""
@@ -350,7 +350,8 @@ class Snapshots:
     async def _remove(self, run: str, group: int) -> None:
         async with self._removals:
             try:
-                await self._series(run, group).remove()
+                for cluster in "", *self._former_clusters:
+                    await self._series(run, group, cluster=cluster).remove()
                 if await (old := self._old_series(run, group)).is_of_own_cluster():
                     await old.remove()
             except VaultDown:
