@@ -1,11 +1,15 @@
-# 5357: An inherited plain limit changes its unit (open)
+# 5357: A plain limit changed its unit
 
-**Found** by the tester of the fixes to scenarios.
+**Found** by a tester of a scenario's layers.
 
-**How it shows.** A peak of 200 kW passes a limit of 100 once a variant shows the figure in MW. A pack at -15 °C passes a least value of 0 once a sweep names a model in K. 0.7.0 has the second too.
+**How it showed.** 200 kW passed `max = 100` once a variant gave the figure `unit = "MW"`. In a sweep of models, 258 K passed `min = 0`, which meant degC.
 
-**Cause.** `read/inherited.py` follows only the units of tables and constants, and a batch's units are compared only for connections.
+**Cause.** Only the units of tables and constants were followed.
 
-**Fix.** None yet. Both should cover limits and stops.
+**Fix.** A layer that changes a figure's unit must give its plain limits again. A batch in which one plain limit meets an output in two units is refused, unless it is a 0 that both share.
 
-**Test.** `test_a_plain_limit_stays_with_its_unit`, which is expected to fail.
+**What is left.** A variant or `--set` that names another model is accepted if it is submitted alone, as in [5224](5224-another-model-behind-a-factor.md). `test_inherited_in_doubt.py` expects that failure.
+
+**Cost.** Unrelated files with the same rule in two units must state them, or use two batches.
+
+**Test.** `tests/scenario/read/test_layer_refusals.py`, by this number.

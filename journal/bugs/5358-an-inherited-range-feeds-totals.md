@@ -1,11 +1,13 @@
-# 5358: An inherited `range` feeds a row of totals (open)
+# 5358: An inherited range fed a row of totals
 
-**Found** by the tester of the fixes to scenarios. 0.7.0 has it too.
+**Found** by a tester of a scenario's layers.
 
-**How it shows.** A base's range was written for a longer file. A variant's shorter one ends with its sums, which the model gets as a sample. Without the range it is refused.
+**How it showed.** The base's `range` ended below a shorter file, whose row of totals then passed for a sample.
 
-**Cause.** `last_row.doubt` is silent if the range has a last line, though this file does not reach it.
+**Cause.** Any last line in a range counted as the user's word on the last row.
 
-**Fix.** None yet. An inherited range should end no doubt.
+**Fix.** An inherited one counts only for a file that reaches it.
 
-**Test.** `test_a_range_makes_no_sample_of_another_files_totals`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `tests/scenario/read/test_layer_refusals.py`, by this number.

@@ -1,11 +1,13 @@
-# 5359: An inherited `range` still cuts a file off at a NaN (open)
+# 5359: A range still cut a file off at a NaN
 
-**Found** by the tester of the fixes to scenarios. It is what the fix of 5203 left.
+**Found** by a tester of a scenario's layers.
 
-**How it shows.** The first line below the range has `NaN` in a column that nothing reads. The model gets the last value for the rest of the run.
+**How it showed.** The first line below an inherited `range` had `NaN` in a spare column, and the rest was dropped.
 
-**Cause.** `_require_uncut` in `table_file.py` wants all cells of that line to be numbers.
+**Cause.** The fix of [5203](5203-a-range-cuts-another-file-off.md) wanted numbers in all its cells.
 
-**Fix.** None yet. It should judge by the time and the used columns.
+**Fix.** A line that has a time is a sample.
 
-**Test.** `test_a_range_cuts_no_file_off_at_a_nan_that_nothing_reads`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `tests/scenario/read/test_layer_refusals.py`, by this number.

@@ -1,11 +1,13 @@
-# 5360: A constant that gives an initial value is called idle (open)
+# 5360: An initial value was called idle
 
-**Found** by the tester of the fixes to scenarios. 0.7.0 is right: the fix of 5206 caused it.
+**Found** by a tester of a scenario's layers.
 
-**How it shows.** An event sets an input from time 0, and a constant gives its initial value. `--set` of that constant is refused, though it changes every row.
+**How it showed.** `--set` of a constant was refused if an event set its input from time 0, though it gave the initial state.
 
-**Cause.** `_is_overridden` in `read/reach.py` takes events that cover all steps to hide a connection.
+**Cause.** A rule for sweeps was applied to `--set` and variants too. Initialisation has no events.
 
-**Fix.** None yet. Initialisation should count as a use.
+**Fix.** Only a sweep is refused so, as in 0.7.0.
 
-**Test.** `test_a_constant_counts_though_an_event_sets_its_input_from_the_start`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `tests/scenario/read/test_layer_refusals.py`, by this number.

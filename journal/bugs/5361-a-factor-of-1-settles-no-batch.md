@@ -1,11 +1,13 @@
-# 5361: `factor = 1` does not settle a batch's two units (open)
+# 5361: `factor = 1` did not settle a batch
 
-**Found** by the tester of the fixes to scenarios. 0.7.0 is right: the fix of 5216 caused it.
+**Found** by a tester of a scenario's layers.
 
-**How it shows.** Two scenarios feed one input, which has no unit, in °C and in m/s. Each has the `factor = 1` that the refusal advises, and the batch is still refused.
+**How it showed.** Two files fed a generic input in degC and in m/s, each with `factor = 1`. Their batch was refused.
 
-**Cause.** `require_passed_alike` refuses equal factors for different units, even if they were written apart.
+**Cause.** The check of [5216](5216-one-input-in-two-units.md) took equal factors for one.
 
-**Fix.** None yet. Only an inherited factor should be in doubt.
+**Fix.** For an input with no unit, `factor = 1` says that it takes any.
 
-**Test.** `test_a_factor_of_1_lets_a_batch_feed_an_input_in_two_units`, which is expected to fail.
+**Cost.** A sweep of models behind such a factor is taken at its word too.
+
+**Test.** `tests/scenario/read/test_layer_refusals.py`, by this number.

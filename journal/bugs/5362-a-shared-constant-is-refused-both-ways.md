@@ -1,11 +1,13 @@
-# 5362: A shared constant is refused with and without its unit (open)
+# 5362: A shared constant was refused both ways
 
-**Found** by the tester of the fixes to scenarios. 0.7.0 is right: the fix of 5212 caused it.
+**Found** by a tester of a scenario's layers.
 
-**How it shows.** One constant feeds two parameters, of which only one declares a unit. Each refusal advises the other form.
+**How it showed.** A constant fed one parameter in kg, and one with no unit. It was refused with and without its unit.
 
-**Cause.** `mentions.check_followers` demands a unit, and `parameters.scalar` forbids one.
+**Cause.** [5212](5212-a-constants-unit-was-guessed.md) demanded the unit, and the second parameter forbade it.
 
-**Fix.** None yet. A parameter with no unit should take the constant's number, as an input does.
+**Fix.** If it is written in the declared unit, the others get its number, as in 0.7.0. In another unit it is refused, as they could mean either.
 
-**Test.** `test_a_constant_can_feed_parameters_with_and_without_a_unit`, which is expected to fail.
+**Cost.** Each case of such a sweep is resolved in full.
+
+**Test.** `tests/scenario/read/test_layer_refusals.py`, by this number.

@@ -10,8 +10,10 @@ from support.scenario import floats, interface, unit
 from convoy.errors import Refused
 from convoy.scenario.model.interface import Variable
 from convoy.scenario.read.file import load_all
-from convoy.scenario.resolve.resolver import resolve_all
+from convoy.scenario.resolve.cases import Cases
+from convoy.scenario.resolve.resolver import resolve, resolve_all
 from convoy.scenario.resolve.settings import settings
+from convoy.scenario.resolve.unresolve import pinned
 
 MODEL = interface(
     "ash/m",
@@ -25,6 +27,11 @@ MODEL = interface(
         Variable("map", shape=(2,), start=(0.0, 0.0)),
     ),
 )
+OTHERS = [
+    interface(f"ash/{name}", outputs=(Variable("t", unit=t), Variable("p", unit=p), Variable("q", unit="W")))
+    for name, t, p in (("celsius", "degC", "kW"), ("kelvin", "K", "W"))
+]
+PACK = 'units.b.model = "ash/celsius"\n'
 CAR = 'step = 1\nstop = 9\nunits.a.model = "ash/m"\n'
 FED = 'connections = [{{ from = "{}", to = "a.u"{} }}]\n'
 CYCLE = 'tables.t.file = "first.csv"\n' + FED.format("t.v", "")
@@ -46,7 +53,7 @@ def plans(tmp_path, monkeypatch):
             (tmp_path / f"{name}.csv").write_text(text)
         (tmp_path / "car.toml").write_text(CAR + base)
         (tmp_path / "night.toml").write_text(f'base = "car.toml"\n{variant}')
-        return resolve_all(load_all([tmp_path / "night.toml"], changes), [MODEL])
+        return resolve_all(load_all([tmp_path / "night.toml"], changes), [MODEL, *OTHERS])
 
     return plans
 
@@ -293,3 +300,97 @@ def test_a_factor_stays_with_the_model_that_it_was_written_for(tmp_path):
     )
     with pytest.raises(Refused):
         resolve_all(load_all([tmp_path / "car.toml"], ["units.b.model=ash/new"]), models)
+
+
+@pytest.mark.parametrize(
+    ("own", "why"),
+    [
+        ('{ from = ["constants.v", "b.p"], factor = [2, 5] }', 'unknown .*"b"'),
+        ('{ from = "b.p" }', 'unknown .*"b"'),
+        ("{ factor = [2, 5] }", "factor"),
+    ],
+)
+def test_a_removed_unit_takes_nothing_along_that_its_layer_wrote(plans, own, why):  # bug 5230
+    base = PACK + 'constants.v = "1 kW"\n'
+    base += 'connections = [{ from = ["constants.v", "b.p"], to = "a.u", factor = [2, 3] }]'
+    with pytest.raises(Refused, match=why):
+        plans(base, f'remove = "units.b"\nconnections."a.u" = {own}')
+
+
+def test_a_factor_of_1_lets_an_input_without_a_unit_take_any(tmp_path):  # bug 5361
+    for name, value in ("cabin", "20 degC"), ("cruise", "10 m/s"), ("town", "30 km/h"):
+        wire = FED.format("constants.v", ", factor = 1")
+        (tmp_path / f"{name}.toml").write_text(f'{CAR}{wire}constants.v = "{value}"')
+    found = resolve_all(load_all(sorted(tmp_path.glob("*.toml"))), [MODEL])
+    assert len(resolve_all([pinned(plan, current_models=True) for plan in found], [MODEL])) == 3
+
+
+def test_parameters_with_and_without_a_unit_share_a_constant(plans, tmp_path):  # bug 5362
+    base = 'units.z.model = "ash/m"\nunits.z.parameters.gain = "constants.x"\n'
+    base += 'units.a.parameters.load = "constants.x"\nconstants.x = '
+    base += advice("write it like (.*), with", plans, base + "20")
+    found = plans(base, 'sweep.grid.constants.x = ["20 N", "30 N", "0.5 N"]')
+    assert [unit(plan, "z").parameters["gain"] for plan in found] == [20, 30, 0.5]
+    assert [unit(plan, "a").parameters["load"] for plan in found] == [20, 30, 0.5]
+    cases = Cases(lambda each: (resolve(each, [MODEL]), [MODEL]))
+    swept = load_all([tmp_path / "night.toml"])
+    assert [cases.plan(each, (), lambda each=each: each)[0] for each in swept] == found
+    with pytest.raises(Refused, match=r'z.gain declares no unit, and shares constants.x .* in "N"'):
+        plans(base, 'constants.x = "1 kN"')
+
+
+def test_a_constant_behind_an_event_still_feeds_initialisation(plans):  # bug 5360
+    base = FED.format("constants.v", "") + 'events = [{ input = "a.u", at = 0, set = 20 }]\nconstants.v = '
+    assert plans(base + "3", "", "constants.v=7") == plans(base + "3", "constants.v = 7") == plans(base + "7")
+
+
+@pytest.mark.parametrize("own", ["", ', unit = "kW"'])
+def test_a_figures_plain_limit_stays_with_its_unit(plans, own):  # bug 5357
+    base, change = (
+        f'{PACK}figures.f = {{ signal = "b.p", take = "max", max = 100{own} }}',
+        'figures.f.unit="MW"',
+    )
+    for words in [change], ["", change]:
+        with pytest.raises(Refused, match=r"figures\.f: its unit changes.* give max again"):
+            plans(base, *words)
+    assert plans(base, "", change, "figures.f.max=0.1")
+    assert plans(base.replace("100", '"100 kW"'), change)
+
+
+@pytest.mark.parametrize("rule", ["checks.c = { ", "stops.c = { ", 'figures.c = { take = "min", '])
+def test_a_plain_limit_meets_one_unit_throughout_a_batch(plans, rule):  # bug 5357
+    def swept(signal, level):
+        base = f'{PACK}{rule}signal = "{signal}", min = {level} }}'
+        return plans(base, 'sweep.grid.b.model = ["ash/celsius", "ash/kelvin"]')
+
+    for signal, level in ("b.t", 0), ("b.p", 5):
+        with pytest.raises(Refused, match=rf"\.c: min = {level} states no unit, but {signal} is in"):
+            swept(signal, level)
+    assert swept("b.t", '"0 degC"') and swept("b.p", 0) and swept("b.q", 5)
+
+
+@pytest.mark.parametrize("last", ["6,23", "3,9"])
+def test_a_range_settles_no_last_row_that_it_was_not_written_for(plans, last):  # bug 5358
+    base, other = CYCLE + 'tables.t.range = "A1:B12"', f"time,v [km/h]\n0,5\n1,7\n2,9\n3,2\n{last}\n"
+    base, variant = base + "\ntables.t.extend = true", 'tables.t.file = "other.csv"'
+    line = advice(r"line 6: .*; add (range = \S+) if it is a summary", plans, base, variant, other=other)
+    (plan,) = plans(base, f"{variant}\ntables.t.{line}", other=other)
+    assert len(floats(plan.tables[0].times_s)) == 4
+    assert plans(base.replace("B12", "B6"), variant, other=other)  # a file of the same form
+
+
+@pytest.mark.parametrize("below", ["11,4,NaN", "11,n/a,7"])
+def test_a_range_cuts_off_no_sample_with_a_gap(plans, below):  # bug 5359
+    other = samples(11).replace("\n", ",7\n").replace("],7", "],height") + below
+    with pytest.raises(Refused, match="line 13: samples go on"):
+        plans(CYCLE + 'tables.t.range = "A1:C12"', 'tables.t.file = "other.csv"', other=other)
+
+
+@pytest.mark.parametrize(("old", "new"), [("b.p", "b.q"), ("constants.p", "b.q"), ("b.q", "constants.p")])
+def test_a_factor_stays_with_the_unit_of_its_source(plans, old, new):  # bug 5235
+    base = PACK + 'constants.p = "2 kW"\n' + FED.format(old, ", factor = 1000")
+    change = f'connections."a.u".from={new}'
+    with pytest.raises(Refused, match=rf"a\.u gets .* was written for {old}, in .*; give that again"):
+        plans(base, "", change)
+    assert plans(base, "", change, 'connections."a.u".factor=1')
+    assert plans(base.replace(f'"{old}"', '"b.p"'), "", 'connections."a.u".from=constants.p')

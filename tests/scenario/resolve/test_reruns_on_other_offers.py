@@ -1,7 +1,5 @@
 """What a stored plan gives once its suppliers offer something else."""
 
-from contextlib import nullcontext
-
 import pytest
 from msgspec.structs import replace
 from support.scenario import interface
@@ -65,7 +63,7 @@ def test_an_earlier_releases_inputs_are_right_or_refused():  # bug 5218
             Inputs(earlier, lambda *_: today)  # noqa: B023
 
 
-@pytest.mark.parametrize(("gives", "takes"), [("m/s", "m/s"), ("km/h", "mph"), ("m/s", "km/h")])
+@pytest.mark.parametrize(("gives", "takes"), [("m/s", "m/s"), ("km/h", "mph"), ("m/s", "km/h"), ("N", "N")])
 def test_one_factor_serves_one_pair_of_units(gives, takes):  # bug 5216
     def model(name, gives, takes):
         return interface(name, inputs=(Variable("u", unit=takes),), outputs=(Variable("v", unit=gives),))
@@ -77,8 +75,18 @@ def test_one_factor_serves_one_pair_of_units(gives, takes):  # bug 5216
         ([car, other], [first, model("ash/other", gives, takes)]),
         ([rerun], [model("ash/m", gives, takes)]),
     ):
-        with nullcontext() if takes == "km/h" else pytest.raises(Refused, match=r"b\.u has the same factor"):
+        with pytest.raises(Refused, match=r"b\.u has the same factor"):
             resolve_all(batch, offered)
+
+
+@pytest.mark.parametrize("pairs", [("kW W", "MW kW"), ("kW kg", "W g"), ("A A", "N N")])
+def test_both_ends_of_a_factor_may_change_together(pairs):  # bug 5235
+    models = [
+        interface(f"ash/m{n}", inputs=(Variable("u", unit=takes),), outputs=(Variable("v", unit=gives),))
+        for n, (gives, takes) in enumerate(map(str.split, pairs))
+    ]
+    car = replace(CAR, connections=(Wire("a.v", "b.u", factor=0.25),))
+    assert resolve_all([replace(car, units=dict.fromkeys("ab", Unit(f"ash/m{n}"))) for n in (0, 1)], models)
 
 
 def test_nobody_knows_todays_build_of_a_customers_own_file():  # bug 5226

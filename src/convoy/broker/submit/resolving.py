@@ -343,6 +343,7 @@ def _digest(parcel: Parcel) -> bytes:
         scenario = structs.replace(scenario, origin="", tables=tables, mentions={}, vehicle_units={})
         events = tuple(structs.replace(event, name=None) for event in scenario.events)
         scenario = structs.replace(scenario, units=units, connections=wires, events=events, followers={})
+        scenario = structs.replace(scenario, former_sources={})
         digest.update(msgspec.msgpack.encode((scenario, entry.shared)))
     for part in parts([numbers.size_bytes for numbers in parcel.tables], 16, 256 << 10):
         digest.update(msgspec.msgpack.encode(parcel.tables[part.start : part.stop]))

@@ -191,7 +191,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     stored: Stored | None = None  # if it repeats a plan
     events: tuple[Event, ...] = ()
     mentions: dict[str, tuple[str, ...]] = {}  # as a Series has them, by what a sheet's plain column sets
-    followers: dict[str, str] = {}  # by UNIT.PARAMETER: the constant that it follows, if that has no unit
+    followers: dict[str, str] = {}  # by UNIT.PARAMETER: the constant that it follows
     vehicle_units: dict[str, str] = {}  # of columns and constants that a later layer gives another, or ""
     passed_units: dict[str, tuple[str, str]] = {}  # a repeated plan's: see `plan.Stated`
     date: int | None = None  # a repeated plan's, which a broker keeps unless it is too old for a model
@@ -199,6 +199,8 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     within: Within | None = None
     start_from: StartFrom | None = None
     save_at: tuple[float, ...] = ()  # seconds at which suppliers keep its state, for runs that start from it
+    # By connection, if its factor was written for another source: that, and its unit if a file has it.
+    former_sources: dict[str, tuple[str, str]] = {}
 
     @property
     def earlier(self) -> Stated | None:

@@ -45,10 +45,10 @@ def _without_dash(value: Value, variable: Variable) -> Value:
         raise Refused(
             f'is in {quoted(variable.unit)}, but its value is in "-"; give it in {quoted(variable.unit)}'
         )
-    return _number(quantity[1])
+    return number_of(quantity[1])
 
 
-def _number(text: str) -> int | float:
+def number_of(text: str) -> int | float:
     return int(text) if text.lstrip("+-").isdigit() and len(text) < 28 else float(text)
 
 
@@ -168,7 +168,7 @@ def _integer(value: Value, variable: Variable) -> int:
             raise Refused(f"has no item {quoted(value)}{suggestion(str(value), items)}")
     quantity = SPACED_QUANTITY.fullmatch(value) if isinstance(value, str) else None
     if quantity and variable.unit and measures.same(quantity[2], variable.unit):  # nothing is converted
-        value = _number(quantity[1])
+        value = number_of(quantity[1])
     if isinstance(value, float) and value.is_integer() and abs(value) < 1 << 53:
         value = int(value)
     if isinstance(value, bool) or not isinstance(value, int):

@@ -6,6 +6,7 @@ replace that sheet or that unit, and leave the key as it was.
 
 from collections.abc import Iterator, Sequence
 
+from convoy.scenario.model.definition import Wire
 from convoy.scenario.model.rules import Check, Figure
 from convoy.scenario.read.overlay import Key
 from convoy.scenario.read.tables.entry import TableEntry
@@ -20,14 +21,7 @@ def ranged(layers: Sequence[Layer], table: str) -> TableEntry:
 def readings(layers: Sequence[Layer]) -> Iterator[tuple[str, VehicleFile, str]]:
     """For each inherited key that depends on a signal's unit: that, and its writer's file and signal."""
     file = layers[-1].file
-    sources = {id(each.file): _sources(each.file) for each in layers}
-    for wire in (each for each in file.connections if not each.convert):
-        numbers: list[Key] = [(key,) for key in ("factor", "offset") if getattr(wire, key) is not None]
-        for keys in numbers or [("from", "factor", "offset", "convert")]:
-            old = _writer(layers, ("connections", wire.target), *keys)
-            if old is not file and (earlier := sources[id(old)].get(wire.target)):
-                place = min(max(wire.term, 1), len(earlier)) - 1  # a sum may have lost or gained terms
-                yield wire.source, old, wire.source if wire.source in earlier else earlier[place]
+    yield from ((wire.source, old, source) for wire, old, source in wires(layers))
     for section in ("checks", "figures"):
         rules: dict[str, Check | Figure] = getattr(file, section)
         for name, rule in rules.items():
@@ -37,6 +31,19 @@ def readings(layers: Sequence[Layer]) -> Iterator[tuple[str, VehicleFile, str]]:
                 if (old := _writer(layers, (section, name), *keys)) is not file:
                     pairs = zip(rule.signals(), getattr(old, section)[name].signals(), strict=False)
                     yield from ((signal, old, then) for signal, then in pairs)
+
+
+def wires(layers: Sequence[Layer]) -> Iterator[tuple[Wire, VehicleFile, str]]:
+    """Each connection that does not convert, with an earlier file that said so, and its source there."""
+    file = layers[-1].file
+    sources = {id(each.file): _sources(each.file) for each in layers}
+    for wire in (each for each in file.connections if not each.convert):
+        numbers: list[Key] = [(key,) for key in ("factor", "offset") if getattr(wire, key) is not None]
+        for keys in numbers or [("from", "factor", "offset", "convert")]:
+            old = _writer(layers, ("connections", wire.target), *keys)
+            if old is not file and (earlier := sources[id(old)].get(wire.target)):
+                place = min(max(wire.term, 1), len(earlier)) - 1  # a sum may have lost or gained terms
+                yield wire, old, wire.source if wire.source in earlier else earlier[place]
 
 
 def _sources(file: VehicleFile) -> dict[str, list[str]]:

@@ -127,7 +127,7 @@ def applied(base: Document, changes: Sequence[Change]) -> tuple[Document, set[Ke
     gone = {*before["units"], *before["tables"]} - {*document.get("units", ()), *document.get("tables", ())}
     for section, naming in _NAMED_BY.items():
         left = (
-            (name, _without(entry, gone) if name in before[section] else entry)
+            (name, _without(entry, gone, _own(entry, (section, name), given)))
             for name, entry in document.get(section, {}).items()
         )
         document[section] = [
@@ -278,8 +278,15 @@ def _has(entry: Document, key: str) -> bool:
     return key in entry or (key == "signal" and "expression" in entry)
 
 
-def _without(entry: Document, owners: set[str]) -> Document | None:
-    """None if it goes with those units and tables. A sum loses only their terms."""
+def _own(entry: Document, key: Key, given: set[Key]) -> set[str]:
+    """The entry's keys that this layer has written."""
+    return {name for name in entry if not given.isdisjoint((key[:1], key, (*key, name)))}
+
+
+def _without(entry: Document, owners: set[str], own: set[str]) -> Document | None:
+    """None if it goes with those units and tables. A sum loses only their terms. Its `own` keys stay."""
+    if not own.isdisjoint(_SOURCES.values()):
+        return entry
 
     def is_gone(signal: object) -> bool:
         return str(signal).partition(".")[0] in owners
@@ -288,7 +295,7 @@ def _without(entry: Document, owners: set[str]) -> Document | None:
     stays = [not is_gone(each) for each in terms]
     if (terms and not any(stays)) or any(is_gone(entry.get(end, "")) for end in ("to", "input")):
         return None
-    lists = (key for key in ("from", "factor", "offset") if isinstance(entry.get(key), list))
+    lists = (key for key in {"from", "factor", "offset"} - own if isinstance(entry.get(key), list))
     return entry | {key: list(compress(entry[key], stays)) for key in lists if len(entry[key]) == len(stays)}
 
 

@@ -30,7 +30,7 @@ class Reach:
         idle: dict[Key, str | None] = {}
         for case in cases:
             for key in (each.key for each in case.settings if idle.get(each.key, True)):
-                why = self._why_idle(key, case)
+                why = self._why_idle(key, case, is_swept=True)
                 idle[key] = why and (idle.get(key) or f"{case.origin}: {why}")
         if refusal := next(filter(None, idle.values()), None):
             raise Refused(refusal)
@@ -49,9 +49,9 @@ class Reach:
             idle["solver",] = "solver would change nothing, as each unit names its own; set units.NAME.solver"
         return idle
 
-    def _why_idle(self, key: Key, case: Case) -> str | None:
+    def _why_idle(self, key: Key, case: Case, *, is_swept: bool = False) -> str | None:
         kind, owner, name = key
-        if kind == "constant" and not self._is_read(f"{CONSTANTS}.{name}", case):
+        if kind == "constant" and not self._is_read(f"{CONSTANTS}.{name}", case, is_swept):
             if not (followers := self._followers.get(name)):
                 return (
                     f"{CONSTANTS}.{name} would change nothing, as it reaches no input, check or figure; "
@@ -62,18 +62,24 @@ class Reach:
                     f"{CONSTANTS}.{name} would change nothing, as it feeds only what the sweep sets itself, "
                     f"such as {followers[0].owner}.{followers[0].parameter}; keep one of the two"
                 )
-        if kind == "file" and not any(self._is_read(f"{owner}.{c}", case) for c in self._columns[owner]):
+        if kind == "file" and not any(
+            self._is_read(f"{owner}.{c}", case, is_swept) for c in self._columns[owner]
+        ):
             return (
                 f"{owner}.file would change nothing, as no column reaches an input, check or figure; "
                 f"connect one with from = {quoted(owner + '.COLUMN')}"
             )
         return self._why_hidden(name, case) if kind == "resolution" else None
 
-    def _is_read(self, column: str, case: Case) -> bool:
-        """Of a table or of the constants. Events that last all through a run hide a connection."""
+    def _is_read(self, column: str, case: Case, is_swept: bool) -> bool:
+        """Of a table or of the constants.
+
+        Behind events that last all through a run, a connection still feeds initialisation. That is too
+        little for a sweep, whose cases would pass for runs on their values.
+        """
         kept = (each for each in self._file.keep or () if each.startswith(f"{column.partition('.')[0]}."))
         targets = (w.target for w in self._file.connections if w.source == column and w.factor != 0)
-        is_fed = any(not self._is_overridden(each, case) for each in targets)
+        is_fed = any(not (is_swept and self._is_overridden(each, case)) for each in targets)
         return is_fed or column in self._shown or patterns.fits(column, kept)
 
     def _is_overridden(self, target: str, case: Case) -> bool:

@@ -72,20 +72,20 @@ def _read(
     else:
         sheet, entry = _sheet(entry, columns)
     with at(str(entry.file)):
-        if range_is_inherited:
-            _require_uncut(sheet, entry.range)
+        if range_is_inherited and entry.range:
+            _require_uncut(sheet, entry, columns)
+            entry = replace(entry, range=cell_range.as_reached(entry.range, sheet.rows[-1].line))
         return sheet_table.read(sheet, entry, columns, step_s)
 
 
-def _require_uncut(sheet: spreadsheet.Sheet, within: str | None) -> None:
-    """A text where the samples have a number shows that something else starts below the range."""
+def _require_uncut(sheet: spreadsheet.Sheet, entry: TableEntry, columns: tuple[str, ...]) -> None:
+    """The line below the range is a sample if it has a time, whatever its other cells hold."""
     if not sheet.below:
         return
     from convoy.scenario.read.tables.numerals import starts_number
 
-    pairs = zip(sheet.rows[-1].cells, sheet.below.cells, strict=False)
-    cells = [cell for last, cell in pairs if cell and starts_number(last)]
-    if cells and all(map(starts_number, cells)):
+    time, within = table_block.find(sheet, entry, columns).time, entry.range
+    if time < len(sheet.below.cells) and starts_number(sheet.below.cells[time]):
         open_ended = cell_range.line_to_add(cell_range.parse(within).columns, sheet.header.line)
         raise Refused(
             f"line {sheet.below.line}: samples go on below range = {quoted(within)}, which was written for "

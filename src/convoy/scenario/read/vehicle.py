@@ -43,6 +43,8 @@ class Vehicle:
         self._readings: dict[str, dict[tuple[int, str], VehicleFile]] = {}  # see `inherited.readings`
         for signal, old, old_signal in inherited.readings(layers) if len(layers) > 1 else ():
             self._readings.setdefault(signal, {})[id(old), old_signal] = old
+        wires = inherited.wires(layers) if len(layers) > 1 else ()
+        self._rewired = {w.key: (old, was) for w, old, was in wires if w.has_factor and was != w.source}
         self._tables_read = tables_read
         self._units: dict[str, Unit] = {}
         with at(f"{path}: {CONSTANTS}"):
@@ -95,13 +97,12 @@ class Vehicle:
             validation.check_run_name(case.name)
         except Refused as error:
             raise placed(case.origin, error) from None
-        fed, plain = [], {}
+        fed, followed = [], {}
         swept = {each.key.parameter: each for each in others if each.key.kind == "constant"}
         for name, followers in self._followers.items():
             for key in (each for each in followers if not reach.sets(case, each)):
                 fed += [swept[name]._replace(key=key)] if name in swept else []
-                if not isinstance(swept[name].value if name in swept else self.constants[name], str):
-                    plain[f"{key.owner}.{key.parameter}"] = name
+                followed[f"{key.owner}.{key.parameter}"] = name
         return replace(
             common,
             name=case.name,
@@ -112,7 +113,7 @@ class Vehicle:
             labels=case.labels | common.labels,
             seeming_labels=case.seeming_labels,
             mentions=case.mentions,
-            followers=plain,
+            followers=followed,
         )
 
     def _without_parameters(self, case: Case) -> Scenario:
@@ -181,6 +182,7 @@ class Vehicle:
                 start_from=file.start_from,
                 save_at=file.save_at,
                 vehicle_units=self._changed_units(tables),
+                former_sources={key: self._former(*each) for key, each in self._rewired.items()},
             )
             validation.check(scenario)
             for name in entries:
@@ -200,6 +202,10 @@ class Vehicle:
                     if connectors.differ(unit, own) if unit and own else unit not in connectors.NO_UNITS:
                         changed[f"{name}.{column}"] = own or ""
         return changed
+
+    def _former(self, file: VehicleFile, signal: str) -> tuple[str, str]:
+        producer, _, column = signal.partition(".")
+        return signal, self._units_in(file, producer).get(column) or ""
 
     def _units_in(self, file: VehicleFile, name: str) -> dict[str, str | None]:
         """Of the constants or of a table's columns, as a layer gives them without any sweep."""

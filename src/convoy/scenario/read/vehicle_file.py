@@ -21,6 +21,7 @@ from convoy.scenario.model.rules import Check, Figure
 from convoy.scenario.model.solvers import Solver
 from convoy.scenario.model.tuning import Tuning
 from convoy.scenario.model.within import Within
+from convoy.scenario.quantities import connectors
 from convoy.scenario.read import overlay, sums, sweep
 from convoy.scenario.read.sweep import Case, SweepEntry
 from convoy.scenario.read.tables.entry import TableEntry
@@ -165,7 +166,22 @@ def _layer(before: VehicleFile, document: dict[str, Any], keys: set[overlay.Key]
                 f"sweep.range = {quoted(new.range)} was written for another sheet, and may cut cases off "
                 f"{new.cases}; add --set remove=sweep.range, or set that too"
             )
+        _require_same_figure_units(before, layer)
     return layer
+
+
+def _require_same_figure_units(before: VehicleFile, layer: Layer) -> None:
+    """A figure's plain limits are in its `unit`."""
+    for name, figure in layer.file.figures.items():
+        old, new = before.figures.get(name, figure).unit, figure.unit
+        if old == new or (old and new and not connectors.differ(old, new)):
+            continue
+        for key, level in ("min", figure.min), ("max", figure.max):
+            if isinstance(level, int | float) and not layer.gives(("figures", name, key)):
+                raise Refused(
+                    f"figures.{name}: its unit changes, but {key} = {quoted(level)} states none, and was "
+                    f"written for the earlier one; give {key} again"
+                )
 
 
 def _vehicle_file(document: dict[str, Any], path: Path) -> VehicleFile:

@@ -98,10 +98,11 @@ class _Case:
     def _prepare(self) -> None:
         catalogue, needs_units = Catalogue(self._models), self._scenario.stored is None
         entries = {name: catalogue.find(unit) for name, unit in self._scenario.units.items()}
+        units = {}
         for _, spec in self.plan.unit_specs():
             name, unit = spec.name, self._scenario.units[spec.name]
-            self._units[name] = _Unit(name, unit, entries[name], needs_units, filter(_may_hide, spec.feeds))
-        self._interfaces = [entry.interface for entry in entries.values()]
+            units[name] = _Unit(name, unit, entries[name], needs_units, filter(_may_hide, spec.feeds))
+        self._units, self._interfaces = units, [entry.interface for entry in entries.values()]
 
     def varied(self, scenario: Scenario) -> Plan:
         """The plan for one of the same shape. Raises Refused unless it can be sure of that."""

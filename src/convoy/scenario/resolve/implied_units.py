@@ -1,13 +1,14 @@
 """The units that a batch implies for variables that declare none, by what they meet."""
 
 from collections.abc import Hashable, Iterable, Mapping
+from contextlib import suppress
 
 from msgspec import Struct
 
 from convoy.errors import Refused
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.plan import Plan
-from convoy.scenario.model.rules import Rules
+from convoy.scenario.model.rules import Check, Figure, Rules
 from convoy.scenario.quantities import connectors
 from convoy.scenario.quantities.table_columns import table_columns
 from convoy.scenario.resolve.checks import column_name
@@ -58,7 +59,6 @@ def passed_units(scenario: Scenario, couplings: Mapping[str, Coupling]) -> dict[
 
 
 def _require_alike(key: str, ends: Ends, first: Ends, where: str) -> None:
-    """If both ends have changed, they may have done so together."""
     changed = [bool(a and b and a != b and connectors.differ(a, b)) for a, b in zip(ends, first, strict=True)]
     if changed == [True, False]:
         what = "has the same factor" if ends[1] else "declares no unit"
@@ -67,6 +67,25 @@ def _require_alike(key: str, ends: Ends, first: Ends, where: str) -> None:
         raise Refused(
             f"{key} has the same factor, and is in {quoted(ends[1])} here but {quoted(first[1])} {where}"
         )
+    if all(changed) and not _change_together(ends, first):
+        here, there = (" to ".join(map(quoted, each)) for each in (ends, first))
+        raise Refused(f"{key} has the same factor, and goes from {here} here but from {there} {where}")
+
+
+def _change_together(ends: Ends, first: Ends) -> bool:
+    """As kW to W and MW to kW do, or kW to kg and W to g."""
+    for pairs in (ends, first), zip(ends, first, strict=True):
+        with suppress(Refused):
+            one, other = (connectors.between(*map(connectors.measure, pair)) for pair in pairs)
+            return connectors.is_same([one], other or connectors.IDENTITY)
+    return False
+
+
+def _keeps_zero(unit: str, other: str) -> bool:
+    """Only units of one quantity can be known to have other zeros."""
+    with suppress(Refused):
+        return not (connectors.between(*map(connectors.measure, (unit, other))) or connectors.IDENTITY)[1]
+    return True
 
 
 class ImpliedUnits:
@@ -75,15 +94,44 @@ class ImpliedUnits:
     def __init__(self) -> None:
         self._seen: dict[tuple[str, str, str], str] = {}  # by build, output, and what that is compared with
         self._passed: dict[Hashable, Ends] = {}
+        self._limited: dict[Hashable, str] = {}
 
     def require_passed_alike(self, plan: Plan) -> None:
-        """Nor is anything converted for such an input, and a factor suits only one pair of units."""
+        """Nor is anything converted for such an input, and a factor suits only one pair of units.
+
+        For such an input, `factor = 1` says that it takes whatever unit it gets.
+        """
         builds = {unit.name: unit.sha256 for _, unit in plan.unit_specs()}
         where = "elsewhere in the batch; give each the factor that suits it, or use a batch for each"
         for each in plan.connections:
-            if ends := plan.stated.passed_units.get(each.key):
+            ends = plan.stated.passed_units.get(each.key)
+            if ends and (ends[1] or each.conversion != connectors.IDENTITY):
                 use = each.key, each.conversion, each.source if ends[1] else builds[each.units[1]]
                 _require_alike(each.key, ends, self._passed.setdefault(use, ends), where)
+
+    def require_limited_alike(self, plan: Plan) -> None:
+        """A plain limit on an output suits only one unit, though another model may have another."""
+        sections: dict[str, Mapping[str, Check | Figure]]
+        sections = {"checks": plan.rules.checks, "figures": plan.rules.figures, "stops": plan.stated.stops}
+        if not any(sections.values()):
+            return
+        units = {column.name: column.variable.unit for column in plan.columns}
+        for section, rules in sections.items():
+            for name, rule in rules.items():
+                if unit := units.get(column_name(rule.signal, units)):
+                    self._require_one_limit(f"{section}.{name}", rule, unit)
+
+    def _require_one_limit(self, place: str, rule: Check | Figure, unit: str) -> None:
+        for key, level in (each for each in rule.levels() if not isinstance(each[1], str)):
+            first = self._limited.setdefault((place, rule.signal, key, level), unit)
+            if unit == first or (not level and (rule.minus or _keeps_zero(unit, first))):
+                continue
+            if connectors.differ(unit, first):
+                raise Refused(
+                    f"{place}: {key} = {quoted(level)} states no unit, but {rule.signal} is in "
+                    f"{quoted(unit)} here and in {quoted(first)} elsewhere in the batch; give the limit with "
+                    "its unit, or use a batch for each"
+                )
 
     def require_one(self, implied: Iterable[Implied]) -> None:
         """Of these and those before them."""

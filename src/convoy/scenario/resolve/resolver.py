@@ -21,7 +21,15 @@ from convoy.scenario.model.plan import EDITION, Connection, Group, Heading, Inle
 from convoy.scenario.quantities.table_columns import headings_of, table_columns
 from convoy.scenario.resolve import checks, labels, renumbering, stop_conditions, timing, vehicle_units
 from convoy.scenario.resolve.implied_units import ImpliedUnits, implied_by, passed_units
-from convoy.scenario.resolve.inputs import enumerations, events, first_guesses, mentions, resolutions, wiring
+from convoy.scenario.resolve.inputs import (
+    enumerations,
+    events,
+    first_guesses,
+    mentions,
+    resolutions,
+    shared_constants,
+    wiring,
+)
 from convoy.scenario.resolve.inputs.assignment import Assigned, assign
 from convoy.scenario.resolve.inputs.catalogue import Catalogue, Entry
 from convoy.scenario.resolve.layout import bands
@@ -55,7 +63,9 @@ def resolve_all(
             if scenario.stored is None:  # a rerun repeats what was accepted
                 implied.require_one(implied_by(plans[-1], plans[-1].rules))
                 vehicle_units.require_fed(scenario, plans[-1], catalogue)
+                vehicle_units.require_like_former(scenario, plans[-1], catalogue)
                 implied.require_passed_alike(plans[-1])
+                implied.require_limited_alike(plans[-1])
     return plans
 
 
@@ -106,7 +116,7 @@ def _resolve(
 ) -> Plan:
     steps = validation.check(scenario)
     wires = tuple(validation.in_steps(wire, scenario.step_s) for wire in scenario.connections)
-    scenario = replace(scenario, connections=wires)
+    scenario = replace(scenario, connections=wires, units=shared_constants.passed(scenario, catalogue))
     entries: dict[str, Entry] = {}
     members, assigned = [], {}
     for name, unit in scenario.units.items():

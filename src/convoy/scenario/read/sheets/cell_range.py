@@ -36,6 +36,11 @@ def has_last_line(text: str | None) -> bool:
     return parse(text).lines.stop != sys.maxsize
 
 
+def as_reached(text: str, last_line: int) -> str:
+    """Without its last line if the rows end before that, as it then says nothing of their last."""
+    return text.rstrip("0123456789") if last_line + 1 in parse(text).lines else text
+
+
 def line_to_add(columns: range, top: int, bottom: int | None = None) -> str:
     return f'range = "{_letters(columns[0])}{top}:{_letters(columns[-1])}{bottom or ""}"'
 

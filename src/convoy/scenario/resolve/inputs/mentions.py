@@ -41,7 +41,7 @@ def check_followers(scenario: Scenario, name: str, entry: Entry) -> None:
     unit = scenario.units[name]
     for key, value in unit.parameters.items() if scenario.followers else ():
         constant, origin = scenario.followers.get(f"{name}.{key}"), unit.origins.get(key)
-        if not (constant and origin and origin.gave(value)):
+        if not (constant and origin and origin.gave(value)) or isinstance(value, str):
             continue
         column, variable = f"{CONSTANTS}.{constant}", entry.part(name, "parameter", key).variable
         if CONSTANTS in scenario.tables and constant in scenario.tables[CONSTANTS].as_inputs:
