@@ -16,7 +16,7 @@ Its indicators see old algebraic variables until one is asked for. Asking also c
 | **Locate what shows without asking, and then ask** | Chosen. Only the events of lagging indicators leave a trace (bug 5167). |
 
 An indicator can lag in part, as `x > y` does if only `y` is algebraic. It then crosses at the wrong time without asking. So the point just before each event is asked for too,
-and any indicator that differs counts as lagging from then on.
+and any indicator that differs counts as lagging from then on. [Bug 5171](bugs/5171-delays-of-a-changing-input-blow-up.md) has what that did to `delay`.
 
 **A wrong guess:** that the check at the start of each step could simply go. That call had also made `delay` record an input's jump. Without it each jump became a ramp,
 and `x' = -x + delay(u, 0.3)` was 6e-3 off for 3e-5. No script or test showed that; a comparison with changing inputs did. The model now catches up after each event.

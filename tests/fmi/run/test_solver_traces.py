@@ -352,7 +352,7 @@ def test_an_indicator_that_is_only_noise_does_not_stall_a_step(start):
     """It is above zero wherever a substep does not end."""
     model = {"slopes": "dx[0] = 1;", "crossings": "z[0] = fmod(t * 0x1p30, 1) ? 1 : -1;"}
     y, calls = run(start(1.0, states=1, indicators=1, **model), [0] * 2)
-    assert y.tolist() == [1, 2] and calls[-1] < 10_000
+    assert y.tolist() == [1, 2] and calls[-1] < 12_000
 
 
 @pytest.mark.heavy

@@ -9,6 +9,10 @@
 /* Of an event's time, as a share of its substep. Any closer, and the noise of a model's own iterations decides the event. */
 static const double PRECISION = 0x1p-32;
 
+/* Of two points that lie closer than 1e-10 s, `delay` records only the first. An input's jump at the second then becomes a
+ * steep ramp, which has no event, and from which the model may extrapolate. */
+static const double DISTINCT_S = 0x1p-31;
+
 typedef enum { PROMPT = 1, LAGGING = 2, ALL = 3, PAST_ZERO = 4 } Which;
 
 static bool has_crossed(const Solver *s, Which which) {
@@ -32,17 +36,19 @@ double crossings_bend(const Solver *s) {
     return worst;
 }
 
-/* Reads `next_indicators` again, once the model has caught up, and notes those that had lagged. */
-bool crossings_confirm(Solver *s, double time) {
-    if (s->unit->version != 2 || !s->indicator_count) return true;
+/* Reads `next_indicators` again, once the model has caught up, and may note those that had lagged. */
+static bool read_again(Solver *s, double time, bool notes_lags) {
+    if (!may_lag(s)) return true;
     double *fresh = s->inner_indicators;
     if (!model_catch_up(s, time) || !model_indicators(s, fresh)) return false;
     for (int i = 0; i < s->indicator_count; i++) {
-        if ((fresh[i] > 0) != (s->next_indicators[i] > 0)) s->lags[i] = 1;
+        if (notes_lags && (fresh[i] > 0) != (s->next_indicators[i] > 0)) s->lags[i] = 1;
         s->next_indicators[i] = fresh[i];
     }
     return true;
 }
+
+bool crossings_confirm(Solver *s, double time) { return read_again(s, time, true); }
 
 /* Halves the gap between the substeps that end before a crossing and after it. Each try is a whole substep from the same
  * start, as no interpolation is to be trusted with a stiff state. */
@@ -72,6 +78,14 @@ static bool look(Solver *s, double time, Which which) {
     return model_place(s, time, s->next_states) && model_indicators(s, s->next_indicators) && (!(which & LAGGING) || crossings_confirm(s, time));
 }
 
+/* An indicator that lags only in part may have crossed earlier than it seemed to. A look just before that shows that it lags. */
+static bool look_before(Solver *s, double time) {
+    double gap = smaller(DISTINCT_S, s->unit->step * 0x1p-16), length = time - s->at.time;
+    if (length < 2 * gap) return true;
+    EACH_STATE(i) s->next_states[i] += gap / length * (s->states[i] - s->next_states[i]);
+    return look(s, time - gap, ALL);
+}
+
 /* Ends a substep just after its first crossing. An ideal switch magnifies whatever it is late by, so the last gap, which is
  * within the tolerance, is narrowed further along a straight line. The end keeps clear of an indicator of exactly zero,
  * which models take for either side. */
@@ -84,15 +98,20 @@ static bool locate(Solver *s, Span *span, Which which) {
         if (!look(s, between(s, before, after, later_states, middle).end_time, which)) return false;
         *(has_crossed(s, which | PAST_ZERO) ? &high : &low) = middle;
     }
-    /* One that lags only in part may have crossed earlier than it seemed to. This shows that it lags. */
-    if (which == PROMPT && !look(s, between(s, before, after, later_states, low).end_time, ALL)) return false;
+    if (which == PROMPT && !look_before(s, between(s, before, after, later_states, low).end_time)) return false;
     *span = between(s, before, after, later_states, smaller(2 * high - low, 1));
     return point_evaluate(s, span->end_time);
 }
 
+/* Just after a crossing, the model has caught up a moment before, so what turns on asking again does not lag. The indicator
+ * of a `delay` does that: it shows that a jump is due, until the model drops that from its history. To take it for lagging
+ * would make the model drop history that the tries still need. */
 bool crossings_end_span(Solver *s, Span *span) {
-    if ((has_crossed(s, PROMPT) && !locate(s, span, PROMPT)) || !crossings_confirm(s, span->end_time)) return false;
-    return !has_crossed(s, LAGGING) || (locate(s, span, ALL) && crossings_confirm(s, span->end_time));
+    if (has_crossed(s, PROMPT)) {
+        if (!locate(s, span, PROMPT)) return false;
+        if (!has_crossed(s, LAGGING)) return read_again(s, span->end_time, false);
+    } else if (!crossings_confirm(s, span->end_time)) return false;
+    return !has_crossed(s, LAGGING) || (locate(s, span, ALL) && read_again(s, span->end_time, false));
 }
 
 /* Whether the present slopes may bring about a crossing within so short a time. */

@@ -52,11 +52,12 @@ static double probe_nudge(const Solver *s, uint32_t i) {
     return s->nudges[i] * (1 + ((mixed ^ mixed >> 15) * 0x85ebca6bu >> 20) / 4096.0);
 }
 
-/* Turns a state's nudge that way, unless it is 0, or would take the state out of its range from `x`. Shortens it if the
- * state has shrunk a lot. The response that the probe should find changes as the Jacobian says. */
+/* Turns a state's nudge that way, unless it is 0, or would take the state from `x` below zero or out of its range.
+ * Shortens it if the state has shrunk a lot. The response that the probe should find changes as the Jacobian says. */
 static void aim(Solver *s, int j, double x, double way) {
     double length = smaller(fabs(s->nudges[j]), 1024 * NUDGE * power_of_two(size_of(s, j)));
     double nudge = (way ? way : s->nudges[j]) < 0 ? -length : length;
+    if (x > 0 ? x + 2 * nudge <= 0 : !x && !way) nudge = length; /* the model may take its root, whatever it declares */
     if (is_in_range(s, j, x) && !is_in_range(s, j, x + 2 * nudge)) nudge = -nudge;
     if (nudge == s->nudges[j]) return;
     double old = probe_nudge(s, j);
@@ -200,7 +201,14 @@ static double strength_of(Solver *s) {
     return least;
 }
 
+/* On catching up, a `delay` passes any jump that is due within 1e-10 s, with no event. That must not pass for a nudge's effect. */
+static void read_slopes_again(Solver *s) {
+    if (may_lag(s) && model_place(s, s->at.time, s->states) && model_slopes(s, s->scratch[0]))
+        memcpy(s->slopes, s->scratch[0], s->state_count * sizeof(double));
+}
+
 bool jacobian_refresh(Solver *s, double h) {
+    read_slopes_again(s);
     EACH_STATE(i) {
         s->nudges[i] = (s->nudges[i] < 0 ? -NUDGE : NUDGE) * power_of_two(size_of(s, i));
         /* The slope of one that damps itself within a substep says little of where it is going. */

@@ -80,12 +80,14 @@ static inline __attribute__((always_inline)) bool take_stage(Solver *s, int stag
     return are_finite(s, k);
 }
 
+static double unconfined(const Solver *s, int i) { return s->states[i] + mixed(s, B, STAGES, i); }
+
 /* Fills `next_states`. False if the model refuses a point on the way. */
 static bool take_stages(Solver *s, double h, double end_time) {
     if (!is_gentle(s, h) && s->factored_for != h) sparse_factor(&s->jacobian, GAMMA * h), s->factored_for = h;
     if (!(take_stage(s, 0, h, end_time) && take_stage(s, 1, h, end_time) && take_stage(s, 2, h, end_time) && take_stage(s, 3, h, end_time)))
         return false;
-    EACH_STATE(i) s->next_states[i] = s->states[i] + mixed(s, B, STAGES, i);
+    EACH_STATE(i) s->next_states[i] = unconfined(s, i);
     return point_confine(s, h);
 }
 
@@ -93,15 +95,32 @@ bool point_evaluate(Solver *s, double time) {
     return model_place(s, time, s->next_states) && model_indicators(s, s->next_indicators) && model_slopes(s, s->next_slopes);
 }
 
-/* A range is no limiter: a state that was put on its edge, and still moves outwards there, does leave it. */
+/* 1 or -1 if a substep's end was put on that state's upper or lower edge, and else 0. */
+static int edge_of(const Solver *s, int i) {
+    double x = s->next_states[i];
+    if (x != s->most[i] && x != s->least[i]) return 0;
+    return (unconfined(s, i) > x) - (unconfined(s, i) < x);
+}
+
+/* The slopes with each such state that share of its size inside its edge. */
+static bool slopes_inside(Solver *s, double time, double share, double *slopes) {
+    double *point = s->scratch[0];
+    EACH_STATE(i) point[i] = s->next_states[i] - edge_of(s, i) * share * larger(size_of(s, i), fabs(s->next_states[i]));
+    return model_place(s, time, point) && model_slopes(s, slopes);
+}
+
+/* A range is no limiter: a state that was put on its edge, and still moves outwards there, does leave it. So does one that
+ * the model stops dead there, if it has events: an indicator may turn only beyond the edge. One that slows down stays. */
 static bool evaluate_end(Solver *s, double time) {
+    bool may_stop_dead = false, has_left = false;
+    double *near = s->scratch[1], *far = s->scratch[2];
+    if (s->indicator_count) EACH_STATE(i) may_stop_dead |= edge_of(s, i) != 0;
+    may_stop_dead = may_stop_dead && slopes_inside(s, time, 0x1p-44, near) && slopes_inside(s, time, 0x1p-32, far);
     if (!point_evaluate(s, time)) return false;
-    bool has_left = false;
     EACH_STATE(i) {
-        double slope = s->next_slopes[i], *x = s->next_states + i;
-        if (!slope || *x != (slope > 0 ? s->most[i] : s->least[i])) continue;
-        double unconfined = s->states[i] + mixed(s, B, STAGES, i);
-        has_left |= *x != unconfined, *x = unconfined;
+        int edge = edge_of(s, i);
+        if (edge * s->next_slopes[i] > 0 || (may_stop_dead && edge * near[i] > fabs(far[i]) / 2))
+            s->next_states[i] = unconfined(s, i), has_left = true;
     }
     return !has_left || point_evaluate(s, time);
 }

@@ -80,6 +80,7 @@ typedef struct Solver {
 static inline double larger(double a, double b) { return a > b ? a : b; }
 static inline double smaller(double a, double b) { return a < b ? a : b; }
 static inline bool has_failed(const Solver *s) { return s->loop->failure.kind; }
+static inline bool may_lag(const Solver *s) { return s->unit->version == 2 && s->indicator_count; } /* see crossings.c */
 
 /* A substep that is so short needs no Jacobian, and the method is then an explicit one. */
 static inline bool is_gentle(const Solver *s, double h) { return h * s->at.strength <= 1.0 / 16; }
