@@ -9,7 +9,7 @@ So a pause, a crash, a policy edit or a takeover changed the clock. Two new copi
 
 - A group's first copy reports which clock each unit got. The master saves that with the places, and every later `Start` names it. `host/unit_clocks.py` gives those clocks, or refuses the copy.
 - Only an unwatched runner that began at step 0 shows that a model is open. A restored one is replaced by a replay, and a watched one by an unwatched one.
-- That verdict is for the units of one build, and is saved too. In a run with stops it waits, as a failure does, until all earlier rows are saved.
+- That verdict is for the units of one build, and is saved too. In a run with stops it waits, as a failure does, until all earlier rows are saved. A run that has saved no step only computes them, and takes them back if no stop comes (bug 5368).
 
 | Choice | Taken | Not taken |
 | --- | --- | --- |

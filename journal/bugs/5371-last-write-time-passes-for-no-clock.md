@@ -1,4 +1,4 @@
-# 5371: C++'s `last_write_time` passes for no clock (open)
+# 5371: C++'s `last_write_time` passed for no clock (fixed)
 
 **Found** by the tester of the fixes to clocks. The fix of 5055 exposed it, as files' times stood still before.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `probe/clocks.py` does not know that import, so the unit has no clock on record, and loses its runner in a mixed group. By reading, `ftw`, `nftw` and `fts_read` are missed too.
 
-**Fix.** None yet. Those should count as clocks.
+**Fix.** All those count as clocks.
 
-**Test.** `test_a_files_time_by_the_c_plus_plus_library_counts_as_a_clock`, which is expected to fail.
+**Test.** `test_a_files_time_by_any_library_call_counts_as_a_clock`.

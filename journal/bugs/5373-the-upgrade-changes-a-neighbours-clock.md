@@ -6,6 +6,6 @@
 
 **Cause.** 0.7.0 gave the whole group the host's clock, and recorded none. The replay now gives the neighbour the run's.
 
-**Fix.** None yet. Such a run's rows were already unlike the reference's.
+**Fix.** None. Such a run's rows were already unlike the reference's, so the upgrade steps say to submit it again.
 
 **Test.** None. It needs a stored run of 0.7.0.

@@ -15,6 +15,7 @@ from support.stepping import Host, Worker, World
 from convoy.fmi.runner.calls import Uncontained, Unwatchable
 from convoy.fmi.sandbox import trouble
 from convoy.host.owner.config import Policy
+from convoy.scenario.model.rules import Check
 from convoy.scenario.resolve import dates
 
 SUPPLIERS = ["ash", "birch"]
@@ -202,6 +203,19 @@ def test_turning_open_before_it_does(monkeypatch, shape, seats, earlier):
     night = Night(monkeypatch, opens, scenario, deed_step=last - earlier, wrong_step=0, seats=seats)
     assert night.end() == ("finished", rows)
     assert len(night.times_s[last]) >= 2
+
+
+@pytest.mark.parametrize("shape", [RING, CHAIN], ids=["loop", "chain"])
+@pytest.mark.parametrize("seats", [None, 1])
+@pytest.mark.parametrize("deed_step", [2, 3, 5])
+def test_a_stop_that_never_fires_saves_no_row_on_a_clock_that_is_lost(monkeypatch, shape, seats, deed_step):
+    never = replace(shape, stops={"never": Check(signal="u1.switch", max=2)})
+    night = Night(monkeypatch, opens, shape, wrong_step=1)
+    night.policy()
+    _, on_the_hosts_clock = night.end()
+    assert on_the_hosts_clock != toys.lockstep(shape)
+    night = Night(monkeypatch, opens, never, deed_step, wrong_step=1, seats=seats)
+    assert night.end() == ("finished", on_the_hosts_clock)
 
 
 def test_a_hosts_limit_after_a_stop_does_not_count(monkeypatch):

@@ -15,14 +15,6 @@ def opening_at(step):
     return "m", f"parameters.gain = {step}"
 
 
-@pytest.mark.xfail(strict=False, reason="bug 5368: earlier rows are first saved on the run's clock")
-def test_a_stop_that_never_fires_fails_no_run(lab):
-    watchdog = f"R[2] += time(0) - R[9] < 3600; R[9] = time(0); {OPENS}"
-    lab.fmu("m", [Y, GAIN], step=watchdog, **TIMED)
-    stop = '[stops.never]\nsignal = "a.y"\nmax = 1e9'
-    assert lab.run({"a": opening_at(20)}, step=7200, stop=7200 * 400, more=stop)["a.y"][-1] == 400
-
-
 @pytest.mark.xfail(strict=False, reason="bug 5369: only a stop defers an opening")
 def test_an_opening_after_another_units_failure_changes_no_row(lab):
     lab.fmu("m", [Y, GAIN], step=HOURS, **TIMED)
@@ -43,8 +35,11 @@ def test_another_unit_of_the_same_model_has_the_references_rows(lab):
     assert columns["a.y"][-1] == lab.reference("--once")["a.y"][-1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5371: that import passes for no clock")
-def test_a_files_time_by_the_c_plus_plus_library_counts_as_a_clock(tmp_path):
-    top = 'long written(void *) __asm__("_ZNSt10filesystem15last_write_timeERKNS_7__cxx114pathE");'
-    fmu = snippets.build(tmp_path / "m.fmu", top, step="y = written(0);")
+@pytest.mark.parametrize(
+    "name", ["_ZNSt10filesystem15last_write_timeERKNS_7__cxx114pathE", "ftw", "nftw64", "fts_read"]
+)
+def test_a_files_time_by_any_library_call_counts_as_a_clock(tmp_path, name):  # bug 5371
+    fmu = snippets.build(
+        tmp_path / "m.fmu", f'long written(void *) __asm__("{name}");', step="y = written(0);"
+    )
     assert unpack(fmu, tmp_path / "m").may_read_clock

@@ -93,6 +93,8 @@ class Run:
         self.roster = Roster(job, leadership.epoch, log, rows, self.exact, around, routes, leadership.numbers)
         for index, lines in self._record.lines.items():
             self.roster.slots[index].working_line, self.roster.slots[index].second_line = lines
+        for index, clocks in self._record.clocks.items():  # even if row 0 has been taken back
+            self.roster.slots[index].clocks = clocks
         for index, names in self._record.outvoted.items():
             self.exact.groups[index].votes.barred.update(names)
         self._saver = Saver(self.exact, log, rows, around.clock)
@@ -553,6 +555,11 @@ class Run:
         self._write_places()
         if self._paused:
             return
+        try:
+            if not self._is_cancelled and self._blame.withholds_rows():
+                return
+        except Outvoted:
+            self._take_back()
         lacks_second = any(slot.is_alone for slot in self.roster.slots)
         self._saver.write_rows(due, self._feeder.ceiling, lacks_second)
         self.roster.input_sums.write(self._saver.logged_step)

@@ -14,6 +14,7 @@ _TICK_S = 0.02  # C's time() lags by up to one of the kernel's ticks
 _CLOCKS = re.compile(
     rb"f?times?|gettimeofday|clock(_get\w+)?|timespec_get|getrusage|sysinfo|\w+_clock3now\w+"
     rb"|_*[fl]?x?stat(at|x)?(64)?"  # files have times
+    rb"|n?ftw(64)?|fts(64)?_(read|children)|\w+filesystem\w*last_write_time\w+"
 )
 _OTHER_CODE = re.compile(rb"dlm?open|dlv?sym|syscall|system|popen|exec[lv]\w*|posix_spawnp?")
 _RDTSC = re.compile(rb"\x0f\x31|\x0f\x01\xf9")  # these bytes may also be part of another instruction

@@ -19,6 +19,7 @@ from convoy.master.surroundings import Clock
 from convoy.wire.formats.records import Job
 
 _MOST_REWINDS = 3
+_WITHHELD_S = 10.0  # then rows are saved after all, as the run may need that to get further
 # What a model may report for a trouble of its host's, such as a full disk or a flipped bit.
 _PASSING = ("error", "discard", "nan", "terminate", "undefined", "inaccurate", "chatter", "too_large")
 
@@ -28,7 +29,7 @@ class Deadlocked(Exception):
 
 
 class Outvoted(Exception):
-    """Two copies agree against a released row, so the run must take back all that it has not saved."""
+    """Two copies or a new clock speak against a released row, so all unsaved rows must be taken back."""
 
 
 class Blame:
@@ -52,6 +53,7 @@ class Blame:
         self._reports: dict[Failure, Mishap] = {}  # the failures that another copy has yet to confirm
         self._elders: dict[tuple[Slot, int], set[str]] = {}  # the other copies at a step's first failure
         self._openings: dict[Failure, tuple[Copy, int]] = {}  # and the unit; a stop may yet come before them
+        self._opened_s = 0.0  # when the last of those came
         self._rewinds: Counter[Stage] = Counter()
         for each in differences.condemning():
             self._condemn(each)
@@ -140,10 +142,26 @@ class Blame:
         slot, plan = copy.slot, self._exact.plan
         if plan.endings and copy.role is Role.WORKING and slot.marks.real < mishap.step <= plan.steps:
             self._exact.fail(opening := Failure(mishap.step, slot.marks.index, ""))
-            self._openings[opening] = copy, mishap.unit
+            self._openings[opening], self._opened_s = (copy, mishap.unit), self._clock.now_s
         else:
             slot.note_open(copy, mishap.unit)
         self._supervisor.drop(copy)
+
+    def withholds_rows(self) -> bool:
+        """A run that has saved no step saves none on a clock that a unit may be about to lose.
+
+        Raises Outvoted once it has lost it, as no stop has come first.
+        """
+        if not self._openings or self._written_step() > 0:
+            return False
+        exact = self._exact
+        ready_step, ending = exact.storable_step(), exact.failure()
+        if ending is None or ending not in self._openings:
+            return False
+        if ready_step < exact.end_step:
+            return self._clock.now_s - self._opened_s < _WITHHELD_S
+        self._roster.slots[ending.group].note_open(*self._openings[ending])
+        raise Outvoted
 
     def _doubt_snapshot(self, copy: Copy, mishap: Mishap) -> None:
         slot, history = copy.slot, copy.slot.history
