@@ -143,7 +143,7 @@ class Snapshots:
 
     async def _versions(self, run: str, group: int, at_most_step: int) -> tuple[Series, list[Version]]:
         async with self._storage.downloads:
-            for series in self._series(run, group), self._old_series(run, group):
+            for series in await self._series(run, group), self._old_series(run, group):
                 if versions := [each for each in await series.versions() if each.step <= at_most_step]:
                     break
         return series, versions
@@ -238,10 +238,10 @@ class Snapshots:
         for key in list(self._chains):
             self._drop_chain(key)
 
-    def _series(self, run: str, group: int, share: Share | None = None, cluster: str = "") -> Series:
+    async def _series(self, run: str, group: int, share: Share | None = None, cluster: str = "") -> Series:
         """A recovered cluster has the same runs, and perhaps the same vault. Raises OSError."""
         signer = self._storage.signer
-        name = series_name(f"{cluster or signer.cluster}/{run}/{group}")
+        name = series_name(f"{cluster or await in_thread(lambda: signer.cluster)}/{run}/{group}")
         return Series(share or self._storage.vault, KIND, name, signer)
 
     def _old_series(self, run: str, group: int) -> Series:
@@ -309,7 +309,8 @@ class Snapshots:
     ) -> None:
         is_large = (await in_thread(file.stat)).st_size > LARGE_BYTES
         share, slots = self._large if is_large else self._small
-        series = self._series(run, group, share)  # for a small state, tidying up sends more than storing it
+        # For a small state, tidying up sends more than storing it.
+        series = await self._series(run, group, share)
         chain = self._chains.get((run, group))
         if chain and (extended := await self._extend(chain, series, share, step, file, origin)):
             stored.append(extended)
@@ -351,7 +352,7 @@ class Snapshots:
         async with self._removals:
             try:
                 for cluster in "", *self._former_clusters:
-                    await self._series(run, group, cluster=cluster).remove()
+                    await (await self._series(run, group, cluster=cluster)).remove()
                 if await (old := self._old_series(run, group)).is_of_own_cluster():
                     await old.remove()
             except VaultDown:
