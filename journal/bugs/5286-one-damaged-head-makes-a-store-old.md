@@ -17,6 +17,6 @@
 
 **Cost.** A second head, of about 100 bytes, for each ended log.
 
-**Left.** If both rows of one head are damaged, the store still counts as old. So it does if a start that must read every head meets a damaged one, as in 0.7.0. Nothing checks a spare until it is needed.
+**Left.** If both rows of one head are damaged, the store still counts as old. So it does if a start that must read every head meets a damaged one, as in 0.7.0. Nothing checks a spare until it is needed. A spare is no help against a bad page: see 5450.
 
 **Tests.** `test_a_shelved_logs_damaged_head_costs_nothing_and_is_mended`, and `test_a_spare_head_is_never_older_than_its_log`.

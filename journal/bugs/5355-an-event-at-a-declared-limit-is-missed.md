@@ -8,7 +8,7 @@
 
 **Fix.** In a model with indicators, a state also leaves if its slope just inside the edge does not fade towards it. Two points inside tell that.
 To try the unconfined end for an indicator that turns would have brought 5152 back for every model with events.
-A state that slows down to rest on its edge, as a tank with `sqrt(h)` does, stays there. Its indicator never turns, as in the exact solution.
+A state that slows down to rest on its edge, as a tank with `sqrt(h)` does, stays there. Its indicator never turns, as in the exact solution. That is 5449.
 
 **Cost.** Two evaluations in a substep that ends on an edge.
 

@@ -1,0 +1,85 @@
+"""Limits and failures in a coupled loop that its bands do not yet respect."""
+
+import shutil
+
+import pytest
+from support.tiny import Lab, U, Y, var
+from within.test_models import SUPPLIERS, columns, offers, on_a_master, plain, scenario_of
+
+from convoy.client.results.selection import Selection
+from convoy.reference.results import reference_results
+from convoy.scenario.model.within import Within
+from convoy.scenario.resolve.resolver import resolve
+
+LOOP = """step = 0.01
+stop = 10
+units.a = {model = "ash/m", parameters = {leads = 1}}
+units.b = {model = "birch/m"}
+connections = [{from = "a.y", to = "b.v"}, {from = "b.y", to = "a.u"}%s]
+"""
+BAND = Within(1e-5, 0.1)
+
+
+def model_of(folder, top=0.9, limit="", other="", guard=""):
+    """`a.y` rests on `top`, and `b.got` shows what `b.v` was given for it."""
+    inputs = [U, var("v", 3, "input", typed=limit), var("w", 4, "input", typed=other)]
+    model = Lab(folder).model(
+        "m",
+        [*inputs, Y, var("leads", 5, "parameter"), var("got", 6, "output")],
+        step=f"""if (!V[5]) {{ {guard} }}
+            V[7] += 2 * h * ((V[5] ? 1.5 : 1) * sin(t) + (V[1] + V[3]) / 2 - V[7]);
+            V[2] = V[5] ? fmax(fmin(V[7], {top}), 0.1) : V[7], V[6] = V[3]""",
+    )
+    for supplier in SUPPLIERS:
+        shutil.copytree(folder / "models" / "s", folder / "models" / supplier)
+    return model
+
+
+def most_given(folder, model, text, within):
+    plan = resolve(scenario_of(folder, text, within), offers(model))
+    return columns(plan, model, plain(plan, model))["b.got"].max()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5440: limits know no events")
+def test_an_input_with_an_added_event_keeps_its_declared_limit(tmp_path):
+    model = model_of(tmp_path, top=0.6, limit='max="0.9"')
+    text = LOOP % "" + 'events = [{input = "b.v", at = 0, add = 0.3}]'
+    assert most_given(tmp_path, model, text, None) <= 0.9
+    assert most_given(tmp_path, model, text, BAND) <= 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5441: a cell keeps only the lowest max")
+def test_an_input_keeps_its_declared_limit_while_its_signal_is_beyond_anothers(tmp_path):
+    model = model_of(tmp_path, limit='max="0.9"', other='max="0.5"')
+    text = LOOP % ', {from = "a.y", to = "b.w"}'
+    assert most_given(tmp_path, model, text, None) <= 0.9
+    assert most_given(tmp_path, model, text, BAND) <= 0.9
+
+
+LATE = pytest.mark.xfail(strict=False, reason="bug 5442: only the failing step gets exact inputs")
+SEALED = pytest.mark.xfail(strict=False, reason="bug 5443: a forbidden call on a guess is a strike")
+
+
+@pytest.mark.parametrize(
+    "guard",
+    [
+        pytest.param("if (V[6] > 0.9) return ERROR;", marks=LATE, id="a step later"),
+        pytest.param("if (V[3] > 0.9) { int dup(int); dup(2); exit(1); }", marks=SEALED, id="as perror does"),
+    ],
+)
+def test_a_check_that_the_signal_always_passes_fails_no_run(tmp_path, guard):
+    model = model_of(tmp_path, guard=guard)
+    assert most_given(tmp_path, model, LOOP % "", None) == 0.9
+    log, _ = on_a_master(scenario_of(tmp_path, LOOP % "", BAND), model, tmp_path)
+    assert log.status().state == "finished", log.status().error
+
+
+@pytest.mark.xfail(strict=False, reason="bug 5444: any death of a runner passes for an open model")
+def test_the_reference_names_the_step_of_a_crash(tmp_path):
+    model_of(tmp_path, guard='if (t < 0) fopen("x", "r"); if (t > 3.295) abort();')
+    scenario = scenario_of(tmp_path, LOOP % "", BAND)
+    with (
+        pytest.raises(Exception, match="at step 331"),
+        reference_results([scenario], tmp_path / "models", Selection()) as (result,),
+    ):
+        result.table()
