@@ -2,7 +2,7 @@
 
 **Found** by the tester of the fixes to bands.
 
-**How it shows.** A model calls `perror` and exits, on an input that only a guess has. The run fails, saying that it uses files (system call 32). With `fprintf(stderr, ...)` it finishes.
+**How it shows.** A model calls `perror` and exits, on an input that only a guess has. The run fails, saying that it uses files (system call 32). With `fprintf(stderr, ...)` it finishes. To declare the input's limit does not help.
 
 **Cause.** glibc's `perror` calls `dup(2)` while stderr is unused. A forbidden call is a strike even on a guess, so the fix of 5402 misses it. By reading, so does any such call on an error path.
 
