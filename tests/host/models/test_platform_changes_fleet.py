@@ -124,11 +124,18 @@ def test_a_library_that_is_updated_under_a_batch_fails_no_run_and_changes_no_bit
 
     def await_an_end():
         """A run that began with the other library waits for it (bug 352), and gets it back."""
-        before = ended()
-        until(lambda: ended() > min(before, 79) or "have the old one put back" in str(runs()))
-        if ended() == before < 80:
-            swap()
-            until(lambda: ended() > before)
+        before, stranded_s = ended(), time.monotonic()
+
+        def has_one_ended():
+            nonlocal stranded_s
+            if "have the old one put back" not in str(runs()):
+                stranded_s = time.monotonic()
+            elif time.monotonic() > stranded_s + 20:  # the note outlasts its cause for a while
+                swap()
+                stranded_s = time.monotonic()
+            return ended() > min(before, 79)
+
+        until(has_one_ended, 240)
 
     for _ in range(updates):  # the host looks every 2 s, so one update may be lucky
         await_an_end()
