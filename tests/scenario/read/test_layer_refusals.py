@@ -394,3 +394,41 @@ def test_a_factor_stays_with_the_unit_of_its_source(plans, old, new):  # bug 523
         plans(base, "", change)
     assert plans(base, "", change, 'connections."a.u".factor=1')
     assert plans(base.replace(f'"{old}"', '"b.p"'), "", 'connections."a.u".from=constants.p')
+
+
+@pytest.mark.parametrize("factor", [[1, -1], [-1, 1]])
+def test_a_factor_of_1_in_a_sum_is_only_a_sign(plans, factor):  # bug 5240
+    base = PACK + f'connections = [{{ from = ["b.p", "c.p"], to = "a.u", factor = {factor} }}]\n'
+    base += 'units.c.model = "ash/celsius"'
+    assert plans(base, "")
+    with pytest.raises(Refused, match='gets "W" here but "kW" elsewhere in the batch'):
+        plans(base, 'sweep.grid.b.model = ["ash/celsius", "ash/kelvin"]')
+
+
+@pytest.mark.parametrize("variant", ['units.w.model = "ash/kelvin"\nconstants.air = "293.15 K"', SHEET])
+def test_a_shared_constant_keeps_its_unit_for_a_parameter_without_one(tmp_path, variant):  # bug 5241
+    models = [
+        interface(f"ash/{name}", parameters=(Variable("t0", unit=measure),))
+        for name, measure in (("celsius", "degC"), ("kelvin", "K"))
+    ]
+    base = 'units.w.model = "ash/celsius"\nunits.w.parameters.t0 = "constants.air"\n'
+    base += 'units.a.parameters.gain = "constants.air"\nconstants.air = "20 degC"'
+    (tmp_path / "car.toml").write_text(CAR + base)
+    (tmp_path / "cases.csv").write_text("name,w.model,constants.air\nnew,ash/kelvin,293.15 K\n")
+    (file := tmp_path / "night.toml").write_text(f'base = "car.toml"\n{variant}')
+    with pytest.raises(Refused, match=r'"K" here but in "degC" in the vehicle; give a\.gain a value of its'):
+        resolve_all(load_all([file]), [MODEL, *models])
+    (plan,) = resolve_all(load_all([file], ["units.a.parameters.gain=20"]), [MODEL, *models])
+    assert (unit(plan, "a").parameters["gain"], unit(plan, "w").parameters["t0"]) == (20, 293.15)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 5242: outputs are not compared")
+def test_a_plain_limit_stays_with_the_unit_of_its_signal(plans):
+    with pytest.raises(Refused):
+        plans(PACK + 'checks.c = { signal = "b.q", max = 100 }', "", "checks.c.signal=b.p")
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 5243: what starts with a digit counts as a time")
+def test_a_dated_footer_is_no_sample(plans):
+    other = samples(11) + "2026-03-01 exported by,logger\n"
+    assert plans(CYCLE + 'tables.t.range = "A1:B12"', 'tables.t.file = "other.csv"', other=other)

@@ -5,8 +5,11 @@ replace that sheet or that unit, and leave the key as it was.
 """
 
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 
-from convoy.scenario.model.definition import Wire
+from convoy.errors import Refused
+from convoy.scenario.model import raw_values
+from convoy.scenario.model.definition import CONSTANTS, Wire
 from convoy.scenario.model.rules import Check, Figure
 from convoy.scenario.read.overlay import Key
 from convoy.scenario.read.tables.entry import TableEntry
@@ -22,6 +25,7 @@ def readings(layers: Sequence[Layer]) -> Iterator[tuple[str, VehicleFile, str]]:
     """For each inherited key that depends on a signal's unit: that, and its writer's file and signal."""
     file = layers[-1].file
     yield from ((wire.source, old, source) for wire, old, source in wires(layers))
+    yield from _followed(layers)
     for section in ("checks", "figures"):
         rules: dict[str, Check | Figure] = getattr(file, section)
         for name, rule in rules.items():
@@ -44,6 +48,26 @@ def wires(layers: Sequence[Layer]) -> Iterator[tuple[Wire, VehicleFile, str]]:
             if old is not file and (earlier := sources[id(old)].get(wire.target)):
                 place = min(max(wire.term, 1), len(earlier)) - 1  # a sum may have lost or gained terms
                 yield wire, old, wire.source if wire.source in earlier else earlier[place]
+
+
+def _followed(layers: Sequence[Layer]) -> Iterator[tuple[str, VehicleFile, str]]:
+    """As `readings`, for parameters that follow a constant."""
+    writers: dict[tuple[str, str, str], VehicleFile] = {}
+    for layer in layers:
+        before, writers = writers, {}
+        for use in _followers(layer.file):
+            is_own = use not in before or layer.gives(("units", use[0], "parameters", use[1]))
+            writers[use] = layer.file if is_own else before[use]
+    yield from ((signal, old, signal) for (*_, signal), old in writers.items() if old is not layers[-1].file)
+
+
+def _followers(file: VehicleFile) -> Iterator[tuple[str, str, str]]:
+    """Each one's unit, its name, and its constant as a signal."""
+    for name, entry in file.units.items():
+        with suppress(Refused):  # it is refused later, with its place, unless a layer replaces it
+            for key, value in raw_values.flattened(entry.parameters).items():
+                if isinstance(value, str) and value.startswith(f"{CONSTANTS}."):
+                    yield name, key, value
 
 
 def _sources(file: VehicleFile) -> dict[str, list[str]]:

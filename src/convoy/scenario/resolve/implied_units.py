@@ -99,13 +99,13 @@ class ImpliedUnits:
     def require_passed_alike(self, plan: Plan) -> None:
         """Nor is anything converted for such an input, and a factor suits only one pair of units.
 
-        For such an input, `factor = 1` says that it takes whatever unit it gets.
+        For such an input, `factor = 1` says that it takes whatever unit it gets. In a sum it is only a sign.
         """
         builds = {unit.name: unit.sha256 for _, unit in plan.unit_specs()}
         where = "elsewhere in the batch; give each the factor that suits it, or use a batch for each"
         for each in plan.connections:
             ends = plan.stated.passed_units.get(each.key)
-            if ends and (ends[1] or each.conversion != connectors.IDENTITY):
+            if ends and (ends[1] or each.term or each.conversion != connectors.IDENTITY):
                 use = each.key, each.conversion, each.source if ends[1] else builds[each.units[1]]
                 _require_alike(each.key, ends, self._passed.setdefault(use, ends), where)
 

@@ -25,6 +25,12 @@ def passed(scenario: Scenario, catalogue: Catalogue) -> dict[str, Unit]:
                     f"{name}.{key} declares no unit, and shares {CONSTANTS}.{constant} with a parameter in "
                     f"{quoted(other)}; write the constant in that unit, or give {name}.{key} one of its own"
                 )
+            if (own := scenario.vehicle_units.get(f"{CONSTANTS}.{constant}")) is not None:
+                raise Refused(
+                    f"{name}.{key} declares no unit, and {CONSTANTS}.{constant} is in {quoted(measure)} here "
+                    f"but {f'in {quoted(own)}' if own else 'has none'} in the vehicle; "
+                    f"give {name}.{key} a value of its own"
+                )
             unit, value = units[name], parameters.number_of(number)
             origins = unit.origins | {key: Origin.of(value, unit.origins[key].swept)}
             units[name] = replace(unit, parameters=unit.parameters | {key: value}, origins=origins)
