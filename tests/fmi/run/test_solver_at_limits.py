@@ -42,3 +42,14 @@ def test_a_tank_that_fills_slowly_overflows(start, stiffness):
     tank = start(0.01, stiffness, states=2, start="x[0] = 0.999;", slopes=slopes, y2="p * fmax(x[0] - 1, 0)")
     _, overflow = run(tank, [math.sin(k / 50) for k in range(2000)])
     assert overflow[-1] == pytest.approx(1e-4, rel=0.01)
+
+
+PASSES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5181: any indicator lets it leave")
+
+
+@pytest.mark.parametrize("indicators", [0, pytest.param(1, marks=PASSES)])
+def test_a_state_that_stops_dead_at_its_limit_stays_within_it(start, indicators):
+    slopes = "if (x[0] > 1) return ERROR; dx[0] = x[0] < 1 ? 0.3 : 0;"
+    model = {"start": "x[0] = 0.5;", "slopes": slopes, "crossings": "z[0] = x[0] - 0.7;" * indicators}
+    y, _ = run(start(states=1, indicators=indicators, declared='min="0" max="1"', **model), [0] * 50)
+    assert y[-1] == 1

@@ -53,3 +53,18 @@ def test_two_delays_of_a_changing_input_keep_their_history(start, step_s, laggin
         right.append(u + (right[-1] - u) * math.exp(-step_s / 2))
     y, _ = run(start(step_s, states=1, indicators=3, **model), inputs)
     assert y == pytest.approx(right[2::2][: len(y)], abs=1e-3)
+
+
+@pytest.mark.parametrize("margin", [1e-12, 1e-9, 1e-6])
+def test_a_saturation_flag_is_not_taken_for_a_delay(start, margin):
+    """It compares a fresh state with an old limit, so it too turns back on asking, again and again."""
+    model = {
+        "slopes": "if (++count > 50000) return ERROR; dx[0] = 1;",
+        "top": "static int count;",
+        "crossings": f"z[0] = (x[0] > m.held[0] + {margin}) - 0.5;",
+        "asked": "m.held[0] = fmin(x[0], 2.05);",
+        "event": "if (x[0] > 2.05 && !m.held[1]) m.held[1] = m.t;",
+        "y2": "m.held[1]",
+    }
+    _, saturated_at = run(start(states=1, indicators=1, **model), [0] * 30)
+    assert saturated_at[-1] == pytest.approx(2.05, abs=1e-5)

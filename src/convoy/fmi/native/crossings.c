@@ -13,6 +13,9 @@ static const double PRECISION = 0x1p-32;
  * steep ramp, which has no event, and from which the model may extrapolate. */
 static const double DISTINCT_S = 0x1p-31;
 
+/* Of crossings that turn back on asking, in a step and with no event between. A `delay` has one for each jump. */
+enum { MOST_TURNS_BACK = 32 };
+
 typedef enum { PROMPT = 1, LAGGING = 2, ALL = 3, PAST_ZERO = 4 } Which;
 
 static bool has_crossed(const Solver *s, Which which) {
@@ -103,13 +106,26 @@ static bool locate(Solver *s, Span *span, Which which) {
     return point_evaluate(s, span->end_time);
 }
 
+static bool confirm_located(Solver *s, double time) {
+    if (!read_again(s, time, false)) return false;
+    s->turns_back += !has_crossed(s, ALL);
+    return true;
+}
+
 /* Just after a crossing, the model has caught up a moment before, so what turns on asking again does not lag. The indicator
  * of a `delay` does that: it shows that a jump is due, until the model drops that from its history. To take it for lagging
- * would make the model drop history that the tries still need. */
+ * would make the model drop history that the tries still need.
+ *
+ * But one that compares a fresh value with an old one may seem to cross a moment after each catching up, without end.
+ * To ask at the end of the whole substep shows that it lags. */
 bool crossings_end_span(Solver *s, Span *span) {
+    if (s->turns_back >= MOST_TURNS_BACK && has_crossed(s, PROMPT)) {
+        s->turns_back = 0;
+        if (!crossings_confirm(s, span->end_time)) return false;
+    }
     if (has_crossed(s, PROMPT)) {
         if (!locate(s, span, PROMPT)) return false;
-        if (!has_crossed(s, LAGGING)) return read_again(s, span->end_time, false);
+        if (!has_crossed(s, LAGGING)) return confirm_located(s, span->end_time);
     } else if (!crossings_confirm(s, span->end_time)) return false;
     return !has_crossed(s, LAGGING) || (locate(s, span, ALL) && read_again(s, span->end_time, false));
 }

@@ -269,7 +269,7 @@ bool solver_step(Solver *s, double start) {
     double lead = (s->at.time - start) / s->unit->step;
     Span span = {.to = lead > slack_share(s, start) ? lead : 0};
     bool has_slopes = false;
-    s->false_alarms = 0;
+    s->false_alarms = s->turns_back = 0;
     int repeats = 0;        /* state events in a row, each within an instant of the last */
     double last_event = -1; /* as a share of the step */
     for (int substeps = 0, state_events = 0; !s->unit->ended && !is_done(s, start, span); substeps++) {
@@ -292,7 +292,7 @@ bool solver_step(Solver *s, double start) {
         if (!is_state_event) continue;
         if (++state_events == MOST_STATE_EVENTS) return give_up(s, "chatter", "one step had met ten thousand state events");
         repeats = (span.to - last_event) * (1 << INSTANT_LEVEL) <= 2 ? repeats + 1 : 0;
-        last_event = span.to, s->at.upset = ABRUPT_EVENT, s->false_alarms = 0;
+        last_event = span.to, s->at.upset = ABRUPT_EVENT, s->false_alarms = s->turns_back = 0;
     }
     return true;
 }

@@ -72,6 +72,7 @@ typedef struct Solver {
     Sparse jacobian;
     double factored_for; /* the length of substep, or NaN */
     int false_alarms;    /* of bending indicators, in this step since its last state event */
+    int turns_back;      /* of located crossings, likewise; see crossings.c */
     bool was_refused;    /* by the model, in the last try at a substep */
 } Solver;
 
