@@ -10,6 +10,6 @@ The model's work was an empty loop on a `volatile` counter, whose cost differs s
 **Can a real run be left without a snapshot so?** Only for a while. A copy has one unsaved snapshot at a time, and stores it as soon as its step is saved, which a real run goes on to do.
 A unit in a loop is a few steps ahead of the saved one. A unit that nothing feeds can be 65,536 ahead, so the loss of both its copies can cost a replay of that order. No row depends on it, so the product stays as it is.
 
-**Fix.** `lab.hold_past_a_snapshot` moves the gate on until a snapshot of the working copy can be restored, which is more than the tests asked before. The firewall test does the same. Their models now work by a chain of divisions.
+**Fix.** `lab.hold_past_a_snapshot` moves the gate on until both copies can be restored, which is more than the tests asked before. The firewall test does so for its working copy. Their models now work by a chain of divisions.
 
 **Test.** Those tests, also with an odd seed of `--shake`.

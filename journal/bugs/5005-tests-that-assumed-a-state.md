@@ -13,6 +13,7 @@
 | `test_runs_take_the_last_seats_in_order` | It slept for 8 s, in which a queue need not form. | It waits until its record shows one. |
 | `test_a_change_needs_no_restart_and_ends...` | With one seat it waited for saved steps. It got those only if the first copy had been over 60 steps ahead when it was ended. | It waits for computed steps, as such a run saves none before its last. |
 | `test_no_message_makes_a_host_touch_a_path` | It listed a host's files before that had written its vault's secret, or the closings that it has heard. | It waits for both. |
+| `test_a_recovery_from_a_snapshot_leaves_nothing...` | It waited for a snapshot of the working copy. But its models are not pure, so only the second copy is restored, from its own. That had none, or met 4902. | It waits for both, and kills again until a unit has been restored. The checker judges every kill. |
 | `test_listed_locals_become_outputs...` | Hosts open their models one by one. | It waits for every version of every model. |
 
 `lab.wait` used to return when its run ended, whatever it waited for. It now raises, and the four places that allow either outcome say so.

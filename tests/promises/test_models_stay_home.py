@@ -15,26 +15,40 @@ import pytest
 import zstandard
 from support.checker import assert_promises_kept, until
 from support.fleets import convoy
-from support.waiting import audit_entries, can_restore
+from support.waiting import audit_entries, can_restore, restored_steps
 
 from convoy.checker import machines
 from convoy.checker.record import Record
+from convoy.client.api import Client
 from convoy.fleet.chaos import RECORD_FOLDER, Options, stage
 from convoy.fmi.run import state as states
+from convoy.host.snapshots.schedule import series_of
 from convoy.wire.messages.access_policy import Terms
 
 LIBRARY, STATE = Random(1).randbytes(20_000), Random(2).randbytes(200)
 
 
-def has_restorable_snapshot(folder, run):
+def has_restorable_snapshot(folder, run, line=0):
     places = folder / "fleet/vaults/driveline", folder / "fleet/nodes/broker-1"
-    return can_restore(*places, run.id, len(run.units), run.saved_step)
+    return can_restore(*places, series_of(run.id, line), len(run.units), run.saved_step)
 
 
 def test_a_recovery_from_a_snapshot_leaves_nothing_on_the_brokers(tmp_path):
-    with stage(tmp_path, Options("demo", runs=1, steps=1500, open_runs=1, cancels=False)) as faults:
-        until(lambda: any(has_restorable_snapshot(tmp_path, run) for run in faults.customers.running()))
+    def ready():
+        """Its models are not pure, so only a second copy goes on from a snapshot, and from one of its own."""
+        runs = faults.customers.running()
+        return [run for run in runs if all(has_restorable_snapshot(tmp_path, run, line) for line in (0, 1))]
+
+    def is_restored_after_a_kill():
+        """Not if the run was all but over."""
+        run = until(ready)[0]
         faults.outage(Random(1), 0.0, ["driveline-1", "driveline-2"], "kill")
+        with Client(faults.fleet.profile) as client:
+            (ended,) = client.wait(run.id)
+        return ended.recoveries and restored_steps(tmp_path / "fleet", run.id, "motor")
+
+    with stage(tmp_path, Options("demo", runs=1, steps=1500, open_runs=1, cancels=False)) as faults:
+        until(is_restored_after_a_kill, 400)
     assert_promises_kept(tmp_path)
     # A status shows only the working copy's restore, and the snapshot may have served the second copy.
     restored = {each["run"] for each in audit_entries(tmp_path / "fleet", "restored")}
