@@ -9,3 +9,5 @@
 **Cost.** None known.
 
 **Test.** `test_a_limit_that_only_the_model_knows_fails_no_run`.
+
+The first fix called such an exit "crashed (Aborted)", also where a model exits as it gives its state. CI found that, by `test_a_model_that_cannot_give_its_state_goes_on_unharmed`. An exit now has no signal.

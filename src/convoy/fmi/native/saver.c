@@ -47,7 +47,7 @@ static bool receive(Call *call, int fd) {
 static bool explain(Call *call, Board board) {
     char text[200] = "it exited, or was killed";
     int detail = (int)board.detail;
-    if (board.ending == CRASHED) snprintf(text, sizeof text, "it crashed (%s)", strsignal(detail));
+    if (board.ending == CRASHED && detail) snprintf(text, sizeof text, "it crashed (%s)", strsignal(detail));
     if (board.ending == FORBIDDEN_CALL)
         snprintf(text, sizeof text, "it uses files, threads or other processes (system call %d)", detail);
     if (board.ending == NOT_SEALED)

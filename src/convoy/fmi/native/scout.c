@@ -49,7 +49,7 @@ static void on_crash(int signal, siginfo_t *facts, void *context) {
 }
 
 /* It runs before the handlers of the worker's libraries, which might close files or wait for threads. */
-static void on_models_exit(int status, void *unused) { scout_end(CRASHED, SIGABRT); }
+static void on_models_exit(int status, void *unused) { scout_end(CRASHED, 0); }
 
 /* The worker's handlers make no sense here, and a crash on a wild guess deserves no core dump. */
 static void replace_signal_handlers(void) {

@@ -165,7 +165,8 @@ static void on_forbidden_call(int signal, siginfo_t *call, void *context) {
         return;
     }
     switch (call->si_syscall) {
-    case SYS_tgkill: case SYS_exit_group: scout_end(CRASHED, SIGABRT);
+    case SYS_tgkill: scout_end(CRASHED, SIGABRT);
+    case SYS_exit_group: scout_end(CRASHED, 0); /* with no signal */
     case SYS_brk: case SYS_mmap: case SYS_munmap: case SYS_mremap: case SYS_madvise: case SYS_rt_sigaction:
         if (map_is_fixed) scout_end(MAP_CHANGED, call->si_syscall);
     }
