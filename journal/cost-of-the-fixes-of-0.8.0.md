@@ -26,5 +26,6 @@ Each batch of fixes got a tester who had written none of it, for up to 30 minute
 | `recover`, expiry and `give-up` | 4 | 2 |
 | Bands and lost scouts | 7 | 1 |
 | Hidden outages and damaged heads | 3 | 0 |
+| The second fixes to the solver, layers and clocks | 6 | 5 |
 
 All those batches had passed their own tests and the scripts of the bugs that they fixed. Most new bugs showed by running the same input on 0.7.0, so that is the first thing to try on a fix.

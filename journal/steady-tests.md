@@ -124,3 +124,5 @@ Each was for another test, and about four full runs in ten failed. Running CI ag
 That pass failed 23 tests. Thirteen were our own changes to the harness, and four rightly saw a stop. One was a bug of the product ([5001](bugs/5001-a-short-write-cut-a-commands-output.md)), one of the gate ([5003](bugs/5003-a-takeover-before-the-gate.md)), and [the other four](bugs/5005-tests-that-assumed-a-state.md) are mended or listed.
 
 A wrong guess: we first gave each call of `own_addresses` an address of its own. But a host dials only private addresses near those of its file, so it could not move to a recovered cluster.
+
+Two waits stay above a third of 120 s on crowded cores. One is for 40,000 steps of three processes, at a steady pace, and now has 300 s. The other is the firewall test's first probe, at 37%.
