@@ -195,6 +195,18 @@ def test_a_batch_whose_runs_were_deleted_one_by_one_says_by_whom(old):  # bug 52
     assert after[0].deleted == before[0].deleted is not None
 
 
+def test_a_deleted_batch_still_says_who_had_cancelled_it(old):  # bug 5011
+    batch = batch_of(old.submit([ring(100_000)]))
+    old.demand(rq.Cancel(batch))
+    old.run(5)
+    old.demand(rq.Delete(batch))
+    old.run(5)
+    before, after = (
+        c.demand(rq.GetBatches(deleted=True)).batches for c in (old, Recovered(old, backups(old)))
+    )
+    assert after[0].cancelled == before[0].cancelled is not None
+
+
 @pytest.mark.parametrize("exists", [False, True])
 def test_two_ways_to_one_folder_are_not_two_archives(tmp_path, exists):  # bug 5270
     (tmp_path / "b").symlink_to("a")

@@ -130,7 +130,8 @@ class Recovery:
         batch = known.record or Batch(name, "", name, b"", 0.0, 0, 1, b"")
         bare = self._entry(structs.replace(batch, later=0, parts=0, tables=0), Details((), []))
         last = max(filter(None, known.deletions.values()), key=lambda act: act.at, default=None)
-        return [bare, Deleted(name, None, known.deletions.get(None) or last)]
+        cancelled = (Cancelled(name, index, act) for index, act in known.cancellations.items())
+        return [bare, *cancelled, Deleted(name, None, known.deletions.get(None) or last)]
 
     def _add_tombstones(self, names: list[str]) -> None:
         for shelf in self._archives if names else ():
