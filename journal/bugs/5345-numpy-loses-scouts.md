@@ -1,11 +1,13 @@
-# 5345: A model that imports numpy loses its scouts (open)
+# 5345: A model that imports numpy lost its scouts
 
 **Found** by a tester of suppliers' hosts.
 
-**How it shows.** `convoy models` promises scouts, and a run has none, as the model "uses threads". A fleet hides it.
+**How it showed.** `convoy models` promised scouts, and a run had none, as the model "uses threads". A fleet hid it.
 
-**Cause.** Probes and fleets set `OPENBLAS_NUM_THREADS=1`, and a supplier's own host does not.
+**Cause.** Probes, the reference and fleets set `OPENBLAS_NUM_THREADS=1`, and a supplier's own host did not.
 
-**Fix.** None yet. Probes and workers should have one environment.
+**Fix.** It is a default of `environment.for_models`, which starts every process that runs a model. If the host's owner sets another number, the probe now gets that too.
 
-**Test.** `test_a_model_like_numpy_has_the_scouts_that_its_probe_promised`, which is expected to fail.
+**Cost.** A model that gained from threads of OpenBLAS needs the variable set. Its large sums may round otherwise than before, and now as they do in the reference.
+
+**Test.** `test_a_model_like_numpy_has_the_scouts_that_its_probe_promised`.

@@ -1,6 +1,5 @@
 """A model that starts threads unless its environment forbids them, as numpy does."""
 
-import pytest
 from support.lab import U, Y
 
 from convoy.fleet import processes
@@ -10,8 +9,7 @@ LAG = "R[2] += h * (1 - R[2] - 0.1 * R[1]);"
 THREAD = "#include <pthread.h>\nstatic pthread_t thread; static void *idle(void *x) { for (;;) pause(); }"
 
 
-@pytest.mark.xfail(strict=False, reason="bug 5345: only the probe is told to start no threads")
-def test_a_model_like_numpy_has_the_scouts_that_its_probe_promised(lab, monkeypatch):
+def test_a_model_like_numpy_has_the_scouts_that_its_probe_promised(lab, monkeypatch):  # bug 5345
     leave = 'if (!getenv("OPENBLAS_NUM_THREADS")) pthread_create(&thread, 0, idle, 0);'
     lab.fmu("m", [U, Y], top=THREAD, leave=leave, step=LAG, link=["-pthread"])
     lab.fmu("m", [U, Y], supplier="t", step=LAG)

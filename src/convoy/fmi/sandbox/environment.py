@@ -4,11 +4,14 @@ import ctypes
 import os
 from contextlib import suppress
 
+# Otherwise importing numpy starts a thread for each core. Those rule out scouts, and their number sways sums.
+DEFAULTS = {"OPENBLAS_NUM_THREADS": "1"}
+
 
 def for_models() -> dict[str, str]:
     """This process's own, but for what would make a model differ or crash."""
     # A Python model's loop over a set follows the hash seed.
-    environment = os.environ | {"PYTHONHASHSEED": "0"}
+    environment = DEFAULTS | os.environ | {"PYTHONHASHSEED": "0"}
     if preloaded := environment.get("LD_PRELOAD", "").replace(":", " ").split():
         environment["LD_PRELOAD"] = " ".join(name for name in preloaded if not _is_allocator(name))
     return environment

@@ -8,6 +8,7 @@ from asyncio.subprocess import PIPE, Process
 
 import msgspec
 
+from convoy.fmi.sandbox import environment
 from convoy.host.models.unpacked import Answer, Order
 
 PREPARE_TIMEOUT_S = 1800  # for one model, building it from source included, besides the time in its calls
@@ -70,7 +71,7 @@ async def _start_helper() -> Process:
         *(sys.executable, "-P", "-m", "convoy.host.models.preparer"),
         stdin=PIPE,
         stdout=PIPE,
-        env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # numpy, if it is imported, starts a thread a core
+        env=environment.DEFAULTS | os.environ,
         limit=_LONGEST_ANSWER_BYTES,
     )
 
