@@ -1,4 +1,4 @@
-# 5440: An input with an `add` event passes its declared limit (open)
+# 5440: An input with an `add` event passes its declared limit (fixed)
 
 **Found** by the tester of the fixes to bands.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `_allowed` knows a wire's factor and offset, but no events. The checker misses it, as it drops the rule for an input that has any event.
 
-**Fix.** None yet. Such an input could be exact.
+**Fix.** Such an input is exact, if it declares a limit. The checker now keeps its rule for inputs with events.
 
-**Test.** `test_an_input_with_an_added_event_keeps_its_declared_limit`, which is expected to fail.
+**Cost.** Its loop takes fewer steps a round trip, and such a scenario's rows change within their bands. Limits that follow the events step by step would keep the band, but need a table in the scouts, the master and the reference.
+
+**Test.** `test_an_input_with_an_added_event_keeps_its_declared_limit`.

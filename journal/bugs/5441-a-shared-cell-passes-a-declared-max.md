@@ -1,4 +1,4 @@
-# 5441: An input passes its limit while its signal is beyond another input's (open)
+# 5441: An input passes its limit while its signal is beyond another input's (fixed)
 
 **Found** by the tester of the fixes to bands.
 
@@ -6,6 +6,8 @@
 
 **Cause.** They share a cell, which keeps only the intersection of their limits. Beyond that, anything in the band is allowed.
 
-**Fix.** None yet. The cell could keep every limit.
+**Fix.** A cell whose inputs have two different limits on one side is exact.
 
-**Test.** `test_an_input_keeps_its_declared_limit_while_its_signal_is_beyond_anothers`, which is expected to fail.
+**Cost.** As for 5440. Equal limits, or a `min` beside a `max`, keep their band.
+
+**Test.** `test_an_input_keeps_its_declared_limit_while_its_signal_is_beyond_anothers`.

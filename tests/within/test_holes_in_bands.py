@@ -40,7 +40,6 @@ def most_given(folder, model, text, within):
     return columns(plan, model, plain(plan, model))["b.got"].max()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5440: limits know no events")
 def test_an_input_with_an_added_event_keeps_its_declared_limit(tmp_path):
     model = model_of(tmp_path, top=0.6, limit='max="0.9"')
     text = LOOP % "" + 'events = [{input = "b.v", at = 0, add = 0.3}]'
@@ -48,12 +47,27 @@ def test_an_input_with_an_added_event_keeps_its_declared_limit(tmp_path):
     assert most_given(tmp_path, model, text, BAND) <= 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5441: a cell keeps only the lowest max")
 def test_an_input_keeps_its_declared_limit_while_its_signal_is_beyond_anothers(tmp_path):
     model = model_of(tmp_path, limit='max="0.9"', other='max="0.5"')
     text = LOOP % ', {from = "a.y", to = "b.w"}'
     assert most_given(tmp_path, model, text, None) <= 0.9
     assert most_given(tmp_path, model, text, BAND) <= 0.9
+
+
+@pytest.mark.parametrize(
+    ("limit", "other", "wire", "event"),
+    [
+        ('max="0.9"', 'max="0.9"', "", "set"),
+        ('max="0.9"', 'min="0"', "", "set"),
+        ("", "", ", factor = 10", "add"),
+        ('max="1.7e308"', 'max="0.5"', "", "add"),
+    ],
+)
+def test_an_input_whose_limits_a_band_can_keep_still_has_one(tmp_path, limit, other, wire, event):
+    model = model_of(tmp_path, limit=limit, other=other)
+    text = LOOP % f', {{from = "a.y", to = "b.w"{wire}}}'
+    text += f'events = [{{input = "b.v", at = 1, {event} = 0.3}}]'
+    assert len(resolve(scenario_of(tmp_path, text, BAND), offers(model)).coupled.banded) == 2
 
 
 LATE = pytest.mark.xfail(strict=False, reason="bug 5442: only the failing step gets exact inputs")

@@ -89,8 +89,7 @@ class System:
             if (target := f"{name}.{variable}") in self._bands:
                 (band, _, factor), given = self._bands[target], float(self._scenario["given"][target][k])
                 is_near = abs(given - exact) <= factor * band.width and not self._is_whole[target]
-                has_events = any(variable == each for each, _ in self._events[name])
-                passes = not has_events and passes_a_limit(self.units[name].variables[variable], given, exact)
+                passes = passes_a_limit(self.units[name].variables[variable], given, exact)
                 if given != exact and (passes or not is_near):
                     raise ValueError(f"in step {k}, {target} got {given!r}, which is too far from {exact!r}")
                 inputs[variable] = given

@@ -160,7 +160,7 @@ def _resolve(
         scenario.step_s, members, couplings, effects, tables, kept, step_costs_s, bool(within), like
     )
     with at("coupling"):
-        coupled = bands.pinned(within, layout, couplings.values()) if within else None
+        coupled = bands.pinned(within, layout, couplings.values(), effects) if within else None
     connections = tuple(
         Connection(
             wire.source,

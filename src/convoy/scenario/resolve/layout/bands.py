@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from convoy.errors import Refused
 from convoy.scenario.model import limits
 from convoy.scenario.model.within import VERSION, Coupled, Signal, Within
+from convoy.scenario.resolve.inputs.events import Effects
 from convoy.scenario.resolve.inputs.wiring import Coupling
 from convoy.scenario.resolve.layout.cell_layout import Layout
 from convoy.text import listed
@@ -17,9 +18,10 @@ from convoy.text import listed
 _SPAN_CELLS = 1 << 21  # a master holds a span's inputs and signals twice, and logs them as one record
 _MOST_CELLS = 8192  # of the coupled units' input rows and signals together
 _LARGEST = sys.float_info.max
+_FAR = 1e150  # a limit beyond this stands for none, also after a conversion
 
 
-def pinned(within: Within, layout: Layout, couplings: Iterable[Coupling]) -> Coupled | None:
+def pinned(within: Within, layout: Layout, couplings: Iterable[Coupling], effects: Effects) -> Coupled | None:
     """None if no input gets a band, as no loop crosses suppliers."""
     _check(within)
     if not (loops := layout.loops):
@@ -42,12 +44,14 @@ def pinned(within: Within, layout: Layout, couplings: Iterable[Coupling]) -> Cou
         if each.consumer in names and producer < len(groups) and each.consumer != each.producer:
             for cell in range(first + each.source.cell, first + each.source.cell + each.input.cells):
                 signals[producer, cell] = Signal(producer, cell, each.output.type, each.output.nominal or 1.0)
-                if _is_exact(each):
+                if _is_exact(each) or _has_moving_limits(each, effects):
                     narrowed.add((each.consumer, producer, cell))
                     continue
                 low, high = _allowed(each.input.minimum, each.input.maximum, each.arithmetic)
                 least, most = allowed.get((each.consumer, producer, cell), (low, high))
                 allowed[each.consumer, producer, cell] = max(low, least), min(high, most)
+                if _are_two_limits(low, least) or _are_two_limits(high, most):
+                    narrowed.add((each.consumer, producer, cell))
     banded = tuple(
         (index, cell)
         for index, group in enumerate(groups)
@@ -70,6 +74,18 @@ def _is_exact(coupling: Coupling) -> bool:
     """A sum is, as its terms' bands would add up. A model may act on any change of a discrete input."""
     is_discrete = coupling.output.discrete or coupling.input.discrete or coupling.input.tunable
     return coupling.input.type != "Float64" or bool(coupling.wire.term) or is_discrete
+
+
+def _has_moving_limits(coupling: Coupling, effects: Effects) -> bool:
+    """An event that adds to an input moves the values at which its signal meets that input's limits."""
+    events = effects.get((coupling.consumer, coupling.target.whole.name), ())
+    declared = _allowed(coupling.input.minimum, coupling.input.maximum, None)
+    return any(each.override.adds for each in events) and min(map(abs, declared)) < _FAR
+
+
+def _are_two_limits(one: float, other: float) -> bool:
+    """A band keeps only one on each side."""
+    return one != other and max(abs(one), abs(other)) < _FAR
 
 
 @lru_cache(maxsize=4096)
