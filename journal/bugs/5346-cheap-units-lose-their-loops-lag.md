@@ -1,11 +1,15 @@
-# 5346: Cheap units lose their loop's lag (open)
+# 5346: Cheap units lost their loop's lag
 
 **Found** by a tester of the core.
 
-**How it shows.** A loop of five units with their own steps takes 0.5 steps a round trip. If each step costs a little more, it takes 3.6.
+**How it showed.** A loop of five units with their own steps took 0.5 steps a round trip. If each step cost a little more, it took 3.6.
 
-**Cause.** `_divided` in `grouping.py` puts a supplier's cheap units into one group, even if they are not wired to each other. The group then waits for all their inputs in each step.
+**Cause.** A group steps only once all its units have their inputs. So a group of units that are not wired to each other closes a shorter cycle than the scenario has.
+So does one whose units are wired by a long delay, however costly they are.
 
-**Fix.** None yet. Such units should stay apart if that keeps a lag.
+**Fix.** The resolver works out how far the loop gets in 24 round trips, with the usual groups and with those cut at every connection that lags. It takes the second if that is 1.5 times as far.
+Parting such units always was not chosen: it costs [38% more exchanges](../grouping.md#costly-units-on-their-own), and gains nothing in a loop that has one quick cycle.
 
-**Test.** `test_so_does_one_of_cheap_units[1e-07]`, which is expected to fail.
+**Cost.** More groups for such loops. No result depends on the grouping.
+
+**Test.** `test_so_does_one_of_cheap_units`. The tester's loop takes 3.6 steps a round trip.

@@ -1,7 +1,7 @@
 """A loop that lags by many steps takes several in each round trip, however its units are grouped."""
 
 import pytest
-from support import stepping
+from support import stepping, toys
 
 from convoy.scenario.model.definition import Scenario, Unit, Wire
 from convoy.scenario.resolve.resolver import resolve_all
@@ -18,11 +18,13 @@ WIRES = (
     Wire("c.x", "d.a", delay_steps=0),
     Wire("d.x", "e.a", delay_steps=3, sample_steps=2),
 )
-ONE_GROUP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5346: they share a group")
+RING = {name: Unit(f"{supplier}/toy") for name, supplier in zip("abz", "sst", strict=True)}
+DELAYED_WITHIN_A_SUPPLIER = Wire("z.x", "a.a"), Wire("a.x", "b.a", delay_steps=12), Wire("b.x", "z.a")
 
 
-@pytest.mark.parametrize("step_cost_s", [1e-4, pytest.param(1e-7, marks=ONE_GROUP)])
-def test_so_does_one_of_cheap_units(monkeypatch, step_cost_s):
+@pytest.mark.parametrize("step_cost_s", [1e-4, 1e-7])
+@pytest.mark.parametrize(("units", "wires"), [(UNITS, WIRES), (RING, DELAYED_WITHIN_A_SUPPLIER)])
+def test_so_does_one_of_cheap_units(monkeypatch, step_cost_s, units, wires):  # bug 5346
     def resolve(scenario, models):
         return resolve_all([scenario], models, {each.model: step_cost_s for each in models})[0]
 
@@ -30,6 +32,13 @@ def test_so_does_one_of_cheap_units(monkeypatch, step_cost_s):
     world = stepping.World()
     for supplier in "stv":
         world.supplier(supplier, round_trip_s=ROUND_TRIP_S)
-    world.submit(Scenario("loop", "loop.toml", 1.0, float(STEPS), UNITS, WIRES), scouts=False)
+    world.submit(Scenario("loop", "loop.toml", 1.0, float(STEPS), units, wires), scouts=False)
     round_trips = world.finish() / ROUND_TRIP_S  # on the simulated clock
     assert STEPS / round_trips > 2.5
+
+
+def test_units_stay_together_where_a_quick_cycle_sets_the_pace_anyway():
+    wires = *DELAYED_WITHIN_A_SUPPLIER, Wire("a.x", "z.b")
+    scenario = Scenario("loop", "loop.toml", 1.0, 10.0, RING, wires)
+    (plan,) = resolve_all([scenario], [toys.interface(name, True, True) for name in "st"], {})
+    assert [[unit.name for unit in group.spec.units] for group in plan.groups] == [["a", "b"], ["z"]]

@@ -8,6 +8,7 @@ from array import array
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from support.scenario import MODELS, floats, interface, vehicle, wire
 
 from convoy.errors import Refused
@@ -141,11 +142,15 @@ def test_a_plan_means_the_plain_loop(seed):
     edges = {(each.source.split(".")[0], each.target.split(".")[0]) for each in scenario.connections}
     paths = reachable(edges, scenario.units)
     groups = {unit.name: group for group in plan.groups for unit in group.spec.units}
+    prompt = tuple(replace(each, delay_steps=1, sample_steps=1) for each in scenario.connections)
+    without_lags = resolve(replace(scenario, connections=prompt), OFFERED)
+    whole = {unit.name: group for group in without_lags.groups for unit in group.spec.units}
     for a, first in scenario.units.items():
         for b, second in scenario.units.items():
             in_one_loop = (a, b) in paths and (b, a) in paths
             assert (groups[a].stage == groups[b].stage) == in_one_loop
-            assert (groups[a] is groups[b]) == (in_one_loop and first.model == second.model)
+            assert (whole[a] is whole[b]) == (in_one_loop and first.model == second.model)
+            assert whole[a] is whole[b] or groups[a] is not groups[b]
     assert resolve(pinned(plan), OFFERED) == plan
 
 

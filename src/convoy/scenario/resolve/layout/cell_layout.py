@@ -1,7 +1,7 @@
 """Dividing checked units into groups, and giving every signal its cells."""
 
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -80,7 +80,9 @@ class Layout:
         self._namesakes = _namesakes(members)
         self._rounded_cells: dict[str, list[tuple[int, int]]] = {m.name: [] for m in members if m.solver}
         self.ended_cells: dict[str, int] = {}  # in the saved row, by unit
-        partition, self.start_order, self.loops = _partition(members, couplings, step_costs_s, is_coupled)
+        partition, self.start_order, self.loops = _partition(
+            members, couplings, self._schedule, step_costs_s, is_coupled
+        )
         in_rows = None if kept is None else kept | {each.signal for each in couplings.values()}
         if like and bool(like.coupled) == bool(self.loops):
             partition = _grouped_like(like, partition)
@@ -258,6 +260,7 @@ def _namesakes(members: Sequence[Member]) -> dict[str, int]:
 def _partition(
     members: Sequence[Member],
     couplings: dict[str, Coupling],
+    schedule_of: Callable[[Coupling], Schedule],
     step_costs_s: Mapping[str, float],
     is_coupled: bool,
 ) -> tuple[list[tuple[int, list[Member]]], tuple[str, ...], list[int | None]]:
@@ -267,17 +270,19 @@ def _partition(
     """
     numbers = {member.name: number for number, member in enumerate(members)}
     producers: list[list[int]] = [[] for _ in members]
+    reads: list[set[tuple[int, Schedule]]] = [set() for _ in members]
     same_step: dict[int, set[int]] = {}
     for coupling in couplings.values():
         if coupling.producer in numbers and coupling.input.cells:  # an empty array carries nothing
             producers[numbers[coupling.consumer]].append(numbers[coupling.producer])
+            reads[numbers[coupling.consumer]].add((numbers[coupling.producer], schedule_of(coupling)))
             if coupling.wire.delay_steps == 0:
                 same_step.setdefault(numbers[coupling.consumer], set()).add(numbers[coupling.producer])
     suppliers = [member.interface.supplier for member in members]
     costs_s = [step_costs_s.get(member.interface.model, 0.0) / member.stride for member in members]
     loners = {number for number, member in enumerate(members) if member.interface.own_process}
     scouted = {number for number, member in enumerate(members) if member.interface.scouts}
-    groups = list(grouping.groups(producers, suppliers, costs_s, loners, scouted, same_step))
+    groups = list(grouping.groups(producers, suppliers, costs_s, loners, scouted, same_step, reads))
     loops: list[int | None] = []
     if is_coupled:
         groups, loops = grouping.coupled(groups, producers, suppliers, same_step)

@@ -1,13 +1,18 @@
 """Which units share a group. No result depends on it."""
 
-from collections.abc import Collection, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
 
+from convoy.scenario.model.schedule import Schedule
 from convoy.scenario.resolve.layout import graph
 
 # A step's cost from which units do better in a group of their own: their scout then has a core to itself, and
 # repeats no steps for the others' sake. That outweighs the exchanges of one more group.
 _OWN_GROUP_S = 4e-6
 _MOST_OWN_GROUPS = 8  # of one supplier in a loop
+_WORTHWHILE_PACE = 1.5  # times the steps in a round trip, for which a loop takes more groups
+_ROUND_TRIPS = 24  # over which paces are compared
+
+Reads = Sequence[Collection[tuple[int, Schedule]]]  # by unit: its producers, and how it reads them
 
 
 def groups(
@@ -17,6 +22,7 @@ def groups(
     loners: Container[int] = (),
     scouted: Container[int] = (),
     same_step: Mapping[int, Collection[int]] | None = None,
+    reads: Reads = (),
 ) -> Iterator[tuple[int, list[int]]]:
     """Each group's stage and units. All is by unit: `producers[n]` holds the units that n reads.
 
@@ -24,6 +30,9 @@ def groups(
     get a group each where scouts matter: in a loop of several suppliers, all of whose units are `scouted`.
 
     `same_step` has the producers that must step before a unit. Groups and units come in such an order.
+
+    A group takes a step only once all its units have their inputs, which can cost a loop its lag. With
+    `reads`, units part where that makes their loop much faster.
     """
     for stage, loop in enumerate(graph.stages(producers)):
         by_supplier: dict[str, list[int]] = {}
@@ -38,6 +47,8 @@ def groups(
             of_loop += sorted(found)
         if same_step:
             of_loop = _in_stepping_order(of_loop, same_step)
+        if reads and 1 < len(of_loop) < len(loop):
+            of_loop = _keeping_lag(of_loop, reads, same_step or {})
         yield from ((stage, group) for group in of_loop)
 
 
@@ -97,21 +108,59 @@ def _knots(groups: list[list[int]], same_step: Mapping[int, Collection[int]]) ->
     return graph.stages([sorted(each) for each in reads])
 
 
+def _keeping_lag(
+    usual: list[list[int]], reads: Reads, same_step: Mapping[int, Collection[int]]
+) -> list[list[int]]:
+    """A loop's `usual` groups, or else their parts that only connections without a lag of their own hold."""
+    prompt = {
+        unit: [producer for producer, schedule in reads[unit] if schedule.last_fed_step(0) <= 1]
+        for group in usual
+        for unit in group
+    }
+    if all(len(producers) == len(reads[unit]) for unit, producers in prompt.items()):
+        return usual
+    parts = [island for group in usual for island in _islands(group, prompt.__getitem__)]
+    if len(parts) == len(usual):
+        return usual
+    parts = _in_stepping_order(parts, same_step)
+    return parts if _reach(parts, reads) > _WORTHWHILE_PACE * _reach(usual, reads) else usual
+
+
+def _reach(groups: list[list[int]], reads: Reads) -> int:
+    """The step that a loop's groups have all taken after some round trips without scouts."""
+    owners = {unit: index for index, group in enumerate(groups) for unit in group}
+    inputs = [
+        {(owners[p], schedule) for unit in group for p, schedule in reads[unit] if owners.get(p, at) != at}
+        for at, group in enumerate(groups)
+    ]
+    steps = [0] * len(groups)
+    for _ in range(_ROUND_TRIPS):
+        steps = [
+            min(schedule.last_fed_step(steps[producer]) for producer, schedule in each) for each in inputs
+        ]
+    return min(steps)
+
+
+def _islands(units: list[int], producers_of: Callable[[int], Iterable[int]]) -> list[list[int]]:
+    """The sets of these units that are wired to each other."""
+    places = {unit: place for place, unit in enumerate(units)}
+    neighbours: list[list[int]] = [[] for _ in units]
+    for unit, place in places.items():
+        for other in (places[each] for each in producers_of(unit) if each in places):
+            neighbours[place].append(other)
+            neighbours[other].append(place)
+    return [[units[place] for place in each] for each in graph.stages(neighbours)]
+
+
 def _divided(
     units: list[int], producers: Sequence[Sequence[int]], step_costs_s: Sequence[float]
 ) -> list[list[int]]:
     """Units that are wired to each other stay together, so that no signal takes a longer way."""
     if len(units) == 1 or sum(step_costs_s[unit] for unit in units) < _OWN_GROUP_S:
         return [units]
-    places = {unit: place for place, unit in enumerate(units)}
-    neighbours: list[list[int]] = [[] for _ in units]
-    for unit, place in places.items():
-        for other in (places[each] for each in producers[unit] if each in places):
-            neighbours[place].append(other)
-            neighbours[other].append(place)
     cheap: list[int] = []
     costly: list[list[int]] = []
-    for island in ([units[place] for place in each] for each in graph.stages(neighbours)):
+    for island in _islands(units, producers.__getitem__):
         if sum(step_costs_s[unit] for unit in island) < _OWN_GROUP_S:
             cheap += island
         else:
