@@ -1,6 +1,11 @@
-"""Dataflow stepping: each group is fed the rows that it may step through, as soon as they are exact."""
+"""Dataflow stepping: each group is fed the rows that it may step through, as soon as they are exact.
+
+A group in no loop waits for a block that is worth a message. At a *flush*, all get whatever waits. A run of
+many such groups flushes rarely, and its largest blocks travel down its chains at once, a hop a round trip.
+"""
 
 from collections.abc import Callable
+from math import ceil
 
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.feeder import Feeder
@@ -8,8 +13,9 @@ from convoy.master.exact.marks import Marks, Stage
 from convoy.master.exact.run import ExactRun
 from convoy.master.scouts.scouting import Scouting
 
-_BATCH_STEPS = 1024  # a group in no loop is fed once so many rows wait for it, or else at the next tick
-_THRIFTY_TICKS = 5  # where CPU is short, it is fed this rarely
+_BATCH_STEPS = 1024  # a group in no loop is fed once so many rows wait for it, or else at the next flush
+_THRIFTY_TICKS = 5  # where CPU is short, flushes are at least so far apart
+_FLUSHED_GROUPS = 32  # for each tick between two flushes
 
 
 class Dataflow:
@@ -22,6 +28,9 @@ class Dataflow:
         self._slots = slots
         self._feeder = feeder
         self._ticks = 0
+        self._unlooped = [marks for marks in exact.groups if not marks.inner]
+        self._flush_ticks = len(self._unlooped) // _FLUSHED_GROUPS + 1
+        self._block_steps = _BATCH_STEPS
 
     def scouting(self, stage: Stage) -> Scouting | None:
         """The stage's scouts, if they are out."""
@@ -33,13 +42,16 @@ class Dataflow:
         self._ticks += 1
         if self._exact.stored_step >= self._exact.end_step:
             self._attempt_failed_step()
+        if self._flush_ticks > 1 and self._ticks % self._flush_ticks == 0:
+            largest = max(map(self._waiting_steps, self._unlooped))
+            self._block_steps = min(max(largest // 2, 2), _BATCH_STEPS)
         for stage in self._exact.stages:
             if loop := self.loops.get(stage):
                 if reviews or loop.active:
                     loop.tick()
                 for marks in stage.groups:
                     self._check(marks)
-            elif self._ticks % _THRIFTY_TICKS and self._can_wait(stage.groups[0]):
+            elif self._can_wait(stage.groups[0]):
                 continue
             self.advance(stage)
 
@@ -64,7 +76,10 @@ class Dataflow:
         else:
             for reader in marks.readers:
                 self._feed(reader)
-            self._feed(marks)
+            if marks.inner or self._has_block(marks):
+                self._feed(marks)
+            else:
+                self._check(marks)
 
     def note_turn_end(self, slot: Slot) -> None:
         if loop := self.loops.get(slot.marks.stage):
@@ -83,20 +98,31 @@ class Dataflow:
 
     def _offer(self, marks: Marks) -> None:
         """Feed a group whose upstream has moved on, unless a larger block is worth waiting for."""
-        copy = self._slots[marks.index].working
         if loop := self.scouting(marks.stage):
             loop.advance()
-        elif marks.inner or (copy and marks.outer_limit >= min(self._block_end(copy), self._feeder.ceiling)):
+        elif marks.inner or self._has_block(marks):
             self._feed(marks)
 
+    def _has_block(self, marks: Marks) -> bool:
+        copy = self._slots[marks.index].working
+        return copy is not None and marks.outer_limit >= min(self._block_end(copy), self._feeder.ceiling)
+
     def _block_end(self, copy: Copy) -> int:
-        """The step worth waiting for. After a change of master, the run's first save must wait for none."""
+        """The step worth waiting for. Neither a replay nor a new master's first save must wait for any."""
         sent = copy.stream.sent
-        return sent + (_BATCH_STEPS if sent > self._exact.adopted_step else 1)
+        is_urgent = sent <= self._exact.adopted_step or sent < copy.slot.marks.real
+        return sent + (1 if is_urgent else self._block_steps)
+
+    def _waiting_steps(self, marks: Marks) -> int:
+        copy = self._slots[marks.index].working
+        return min(marks.outer_limit, self._feeder.ceiling) - copy.stream.sent if copy else 0
 
     def _can_wait(self, marks: Marks) -> bool:
-        """Whether only a few rows wait for a group in no loop, on a host that has better things to do."""
-        copy, limit = self._slots[marks.index].working, min(marks.outer_limit, self._feeder.ceiling)
-        if copy is None or not copy.host.short_of_cpu or marks.unchecked:
+        """Whether only a few rows wait for a group in no loop, and this tick is no flush for it."""
+        if (copy := self._slots[marks.index].working) is None or marks.inner or marks.unchecked:
             return False
-        return limit < min(self._block_end(copy), self._exact.end_step)
+        period = self._flush_ticks
+        if copy.host.short_of_cpu:
+            period *= ceil(_THRIFTY_TICKS / period)
+        limit = min(marks.outer_limit, self._feeder.ceiling)
+        return self._ticks % period > 0 and limit < min(self._block_end(copy), self._exact.end_step)

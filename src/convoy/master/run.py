@@ -1,6 +1,7 @@
 """The master of one run: passes its hosts' messages to the part that they concern, and ends it."""
 
 from functools import partial
+from itertools import chain
 
 import msgspec
 from msgspec.structs import replace
@@ -453,8 +454,14 @@ class Run:
         if copy.role is Role.WORKING:
             self._dataflow.note_rows(marks)
             self._seconds.note_released(marks.stage)
-        if (marks.real if copy.slot.is_alone else marks.agreed) >= saver.awaited_step:
-            self._write(saver.due)
+        self._write_if_awaited(copy.slot)
+
+    def _write_if_awaited(self, speaker: Slot) -> None:
+        """Writing looks at every group, so it is left until the last has come far enough."""
+        step = self._saver.awaited_step
+        slots = chain([speaker], reversed(self.roster.slots))  # those that are likeliest to be behind first
+        if all((slot.marks.real if slot.is_alone else slot.marks.agreed) >= step for slot in slots):
+            self._write(self._saver.due)
 
     def _note_impure(self, copy: Copy, step: int) -> bool:
         """It is so by that step. True if that has ended the copy."""
@@ -495,8 +502,7 @@ class Run:
             loop.resume(attached.window_steps)
         self._blame.note_repeated(copy, self._saver.steps_per_s)
         self._dataflow.advance(stage)
-        if slot.marks.agreed >= self._saver.awaited_step:
-            self._write(self._saver.due)
+        self._write_if_awaited(slot)
 
     def _take_other(self, copy: Copy, message: FromCopy) -> None:
         marks, stream = copy.slot.marks, copy.stream
