@@ -35,7 +35,7 @@ With the last code or nearly, on new seeds, once each. The nights' shares of cor
 | Tiny runs; 90 brokers on 61 cores, and 112 hosts | f6c2f60e | **About 400 a second** | | 2,500 | 19 | Not traced. It is worse than [the 750 before](#tiny-runs), which had another layout, so we cannot rule out the code. 1,000 hosts were not tried. |
 | Ten exact nights on 128 cores: 4,000 runs of 18,000 steps, for 5 minutes | f6c2f60e; 880415 | 4,900 steps a second, which is **41 hours** | 3.75 hours | 10 | None | See below. |
 
-**Ten nights met two limits.** Hosts let in only 660 runs at once. A place is sized for 100 steps a second, where these take 8, but we did not trace which rule bound (bug 4900).
+**Ten nights met two limits.** Hosts let in only 660 runs at once. A place is sized for 100 steps a second, where these take 8, but we did not trace which rule bound ([bug 4900](bugs/4900-slow-runs-kept-places-sized-for-fast-ones.md), since fixed).
 And a step took about 17 ms of CPU, against 2.8 on [one machine](figures/closing-timings-0.7.0.md) with one host a supplier. With 21 brokers and 56 hosts, we suspect that few steps share a frame. A try with 7 brokers and larger hosts should come next.
 
 A night with a host lost every minute was not run.

@@ -137,3 +137,35 @@ def test_a_submitted_batch_starts_on_the_hosts_that_it_was_dealt():
         assert hosts == set(cluster.demand(GetJob(run)).job.first_hosts)
         used.update(hosts)
     assert set(used.values()) == {2}
+
+
+def late_start(world, leaders, count):
+    """Runs of a large batch that nobody has dealt. Gives the working copies at ash, by broker and host."""
+    brokers, links = world.masters.by_name, Counter()
+    for name, masters in brokers.items():
+        masters.hosts.homes.review(name, brokers)
+    for number, job in enumerate(rings(world, count)):
+        log, masters = stepping.Log(world, replace(job, batch_runs=1000)), leaders[number % len(leaders)]
+        world.costs_s[job.id], world.masters._of[job.id] = 1e-5, brokers[masters]
+        brokers[masters].lead(log.job, log.epoch, log, world.now_s)
+        world.run(0.05)
+    world.run(4)
+    for name, masters in brokers.items():
+        working = (copy.host for copy in masters._copies.values() if copy is copy.slot.working)
+        links.update((name, host.name) for host in working if host.supplier == "ash")
+    assert links.total() == count
+    return links
+
+
+@pytest.mark.parametrize(("masters", "hosts"), [(6, 3), (3, 4), (6, 18)])
+def test_runs_that_start_late_share_few_hosts_with_their_masters_others(masters, hosts):
+    world = Loaded(masters=masters, hosts=hosts, round_trip_s=0.3)
+    links = late_start(world, list(world.masters.by_name), 72)
+    assert len(links) < masters + hosts
+    assert max(counts := copy_counts(world)) <= 1.2 * min(counts) + 4
+
+
+def test_a_broker_that_leads_all_runs_fills_other_hosts_too():
+    world = Loaded(masters=3, hosts=3, cores=0.2, round_trip_s=0.3)
+    late_start(world, ["b0"], 72)
+    assert max(counts := copy_counts(world)) <= 1.5 * min(counts)

@@ -1,6 +1,7 @@
 """Masters and hosts together: an overload is a queue, and others pass it."""
 
 import pytest
+from msgspec.structs import replace
 from support import toys
 from support.loaded import Loaded
 from support.stepping import Host, Worker, World
@@ -95,3 +96,18 @@ def test_a_colleague_starts_at_once_on_full_hosts_and_the_same_person_queues():
     assert [log.status().state for log in (batch[0], batch[-1], own, others)] == [
         "running", "queued", "queued", "running",
     ]  # fmt: skip
+
+
+@pytest.mark.parametrize(("cost_s", "least", "most"), [(5e-4, 50, 80), (0.1, 1, 19)])
+def test_slow_runs_leave_the_rest_of_their_places_to_others_if_cpu_is_free(cost_s, least, most):  # bug 4900
+    """19 places fill the core. A run takes a few steps a second, and no place counts as under an eighth."""
+    world, scenario = Loaded(hosts=1, round_trip_s=0.5), toys.ring(["ash", "elm"], 10**6)
+    (host,) = world.ash
+    for masters in world.masters.by_name.values():
+        known = masters.hosts[host.name]
+        known.models = {key: replace(each, step_cost_s=5e-4) for key, each in known.models.items()}
+    for number in range(100):
+        world.costs_s[f"run{number}"] = cost_s
+        world.submit(scenario, scouts=False)
+    world.run(60)
+    assert least <= len({each.place.run for each in host.agent.copies.values()}) <= most

@@ -250,6 +250,7 @@ class Broker:
         self._peers.tick(self._logs.alive())
         if not self._ticks % _TICKS_A_BEAT or self.state == "starting" or self._clock.was_set:
             self._beat()
+            self._masters.hosts.homes.review(self.name, self._peers.beats)
         self._tasks.now_s = now_s
         self._startup_check.tick(unix_s)
         self.work(now_s)

@@ -287,6 +287,8 @@ class Agent(Hosting):
         self._stuck = dict(islice(stuck, MOST_STUCK))
         take_due([hosted.snapshotting for hosted in self.copies.values()], replays, self.config, now_s)
         self._review_due |= self.places.note_idle([t.place for t in self.copies.values() if t.is_idle(now_s)])
+        steady = [hosted.place for hosted in self.copies.values() if hosted.is_steady(now_s)]
+        self.places.note_steady(steady, self.meter.wanted_cores)
 
     def _report(self, broker: str) -> None:
         offset_s, meter, started = self._pulses[broker], self.meter, self.places.started

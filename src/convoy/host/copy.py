@@ -70,6 +70,7 @@ _OUTLOOK_S = 5.0
 _HELD_UP_PATIENCE = 10  # times as long for a worker that the kernel keeps waiting
 _SILENT_S = 60.0  # a worker that owes an answer and calls no model for so long is stopped or blocked
 _IDLE_S = 10.0
+_SETTLING_S = 10.0
 _WAKING_S = 40e-6  # what a cold runner's answer takes beyond its steps; see journal/cold-runners.md
 _LIMITS: dict[int, LossCause] = {
     errno.EMFILE: "open_files",
@@ -155,6 +156,7 @@ class HostedCopy:
         self._late_restore: LateRestore | None = None
         self._calls, self._stuck_s, self._stuck_cpu_s = 0, 0.0, 0.0
         self._answered_s = shell.now_s()
+        self._first_step_s: float | None = None
         self._guessed_s = 0.0  # when the latest guess came
         self._scout_patience_s = 0.0  # of that guess
         self._initialising_s = self._step_cpu_s = self._scout_cpu_s = 0.0
@@ -204,6 +206,11 @@ class HostedCopy:
     def is_idle(self, now_s: float) -> bool:
         """Whether it has long had nothing to do, as when its run is stalled."""
         return not self._pending.owed and self._held is None and now_s - self._answered_s >= _IDLE_S
+
+    def is_steady(self, now_s: float) -> bool:
+        """Whether it has long been taking steps, and the host's meter has heard of their CPU."""
+        has_settled = self._first_step_s is not None and now_s - self._first_step_s >= _SETTLING_S
+        return has_settled and now_s - self._answered_s < _IDLE_S and not self._unreported_cpu_s
 
     def wait_for_link(self, waiting: bool) -> None:
         """Its master's link is full, or has room again. The wait is neither a hang nor a lack of CPU."""
@@ -343,6 +350,7 @@ class HostedCopy:
         """Rows that are only sent again took no CPU. A replay would not need `waking_s` of it."""
         self._agent.meter.step_cpu_s += cpu_s
         self._step_cpu_s += cpu_s
+        self._first_step_s = self._first_step_s or self._answered_s
         if first_step + count > self._start.held_step:
             self._gate.end_recovery()
         if cpu_s:

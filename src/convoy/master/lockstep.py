@@ -23,7 +23,7 @@ from convoy.wire.messages.stepping import FromCopy, Outlook, Outputs
 
 _WINDOW_BYTES = 32 << 10  # of a copy's steps under way. Python is fast enough for larger blocks
 _FIRST_REST_S, _LONGEST_REST_S = 15.0, 120.0  # before a loop's slack is worked out again
-_WAITING_STEPS = 256  # a larger block of any other copy is worth a recall...
+_WAITING_STEPS = 256  # a larger block is worth a recall, unless its copy has all its inputs...
 _WAITING_A_GROUP = 4  # ...and so are more messages than this
 
 
@@ -104,9 +104,11 @@ class Lockstep:
     def puts_off(self, copy: Copy, message: FromCopy, now_s: float) -> bool:
         """Keeps the message until the next recall, if nothing waits for it."""
         if type(message) is Outputs:
-            is_small = message.count < min(_WAITING_STEPS, self._exact.end_step + 1 - message.first_step)
-            is_in_a_loop = copy is copy.slot.working and bool(copy.slot.marks.inner)
-            can_wait = is_small and not (is_in_a_loop or copy.slot.successor)
+            slot, is_last = copy.slot, message.first_step + message.count > self._exact.end_step
+            is_level = copy is slot.second and copy.stream.sent + _WAITING_STEPS > slot.marks.stage.released
+            is_in_a_loop = copy is slot.working and bool(slot.marks.inner)
+            is_small = is_level or message.count < _WAITING_STEPS
+            can_wait = is_small and not (is_last or is_in_a_loop or slot.successor)
         else:
             can_wait = type(message) is Outlook
         if can_wait := can_wait and len(self.waiting) < _WAITING_A_GROUP * len(self._slots):

@@ -273,7 +273,8 @@ class Run:
                 is_open = any(slot.working and slot.working.apart_s for slot in self.roster.slots)
                 is_pure = not any(slot.is_impure for slot in self.roster.slots)
                 calm_s = (clock.now_s - self._troubled_s) * is_pure
-                self._review_s = clock.now_s + clock.review_gap_s(self.is_lent, calm_s, is_open)
+                gap_s = clock.review_gap_s(self.is_lent, calm_s, is_open, self.job.batch_runs)
+                self._review_s = clock.now_s + gap_s
 
     @property
     def is_lent(self) -> bool:

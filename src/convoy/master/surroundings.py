@@ -36,13 +36,14 @@ class Clock:
     def unix_s(self) -> float:
         return self.now_s + self.unix_offset_s
 
-    def review_gap_s(self, is_lent: bool, calm_s: float, is_open: bool) -> float:
+    def review_gap_s(self, is_lent: bool, calm_s: float, is_open: bool, batch_runs: int) -> float:
         """Between two reviews of a run whose copies all work. Each recalls its loops; see `lockstep`.
 
         Its rows are saved one or two gaps late, so the longest are for runs that have long been `calm`.
+        A review is work for each of its hosts too, so its whole batch counts, whichever brokers lead that.
         """
         longest_s = min(max(_CALM_SHARE * calm_s, _LONG_LOAN_S), _LONGEST_LOAN_S)
-        loan_s = min(self.running * _LOAN_S_A_RUN, longest_s) if is_lent else 0.0
+        loan_s = min(max(self.running, batch_runs) * _LOAN_S_A_RUN, longest_s) if is_lent else 0.0
         gap_s = max(loan_s, _REVIEW_GAP_S if self.running >= _MANY_RUNS else 0.0)
         return min(gap_s, _OPEN_LOAN_S) if is_lent and is_open else gap_s
 

@@ -21,6 +21,8 @@ Refusal = Callable[[Reserve, Counter[str], Counter[str]], str | None]
 
 _BACKLOG_TURNS = 3  # fewer times what keeps a host busy end soonest if they all start at once
 _NEARLY = 0.9  # of its share of the CPU counts as all of it, as the measure wavers
+_MEASURED_TIMES = 1.5  # a host's meter misses the agent's frames, the workers' chores and snapshots
+_LEAST_PART = 1 / 8  # of its size, that a place counts as: a step in each round trip of 80 ms
 
 
 class _Taken(NamedTuple):
@@ -81,6 +83,7 @@ class Places:
         self.started = Usage()
         self.leaving = Usage()  # evicted, but their instances have yet to end
         self.idle: dict[str, Reserve] = {}  # the started copies that leave their cores to others
+        self._unused_cores = 0.0  # of the other started copies' places
         self.starts = Starts(cores)
         self.cpu_use = RecentUse(inf)  # whoever measures it puts its own here
         self.has_quotas = True  # or else only a change of policy forbids a place, and that dequeues it
@@ -118,6 +121,14 @@ class Places:
         """True if they have changed."""
         before, self.idle = self.idle, {place.copy: place for place in places}
         return before.keys() != self.idle.keys()
+
+    def note_steady(self, places: list[Reserve], used_cores: float) -> None:
+        """These copies' pace shows in the cores that the host uses. What they leave of their places is free.
+
+        A place is sized before its run's pace is known, and a run in lockstep with far hosts is much slower.
+        """
+        cores = sum(place.cores for place in places)
+        self._unused_cores = max(cores - max(_MEASURED_TIMES * used_cores, _LEAST_PART * cores), 0.0)
 
     def tick(self, elapsed_s: float, is_short_of_cpu: bool) -> bool:
         """True if a `review` is due."""
@@ -198,7 +209,8 @@ class Places:
         """One that waits for seats keeps others only from those."""
         usage, counted, told = self.started, [], dict[str, Reserved]()
         parts = fractions(self._queued.keys() | usage.by_account.keys(), weights)
-        is_empty, cores = not usage.groups, self._cores + sum(each.cores for each in self.idle.values())
+        is_empty, idle_cores = not usage.groups, sum(each.cores for each in self.idle.values())
+        cores = self._cores + min(idle_cores + self._unused_cores, usage.cores)
         copies = Counter({account: own.groups for account, own in usage.by_account.items()})
         idle = Counter(map(account_of, self.idle.values()))
         answered = [self._waiting[copy] for copy in self._told]

@@ -2,9 +2,11 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
+from math import inf
 from random import Random
 
 from convoy.master.placement import packing
+from convoy.master.placement.home_hosts import HomeHosts
 from convoy.master.placement.host import JUST_NOW_S, REST_S, UNREACHABLE_S, Host
 from convoy.scenario.model.plan import Group, Plan
 from convoy.wire.messages.hosting import Load, Offer, Offered, Pulse
@@ -15,6 +17,8 @@ _FORGOTTEN_S = 86_400.0  # ...and after this its name is free
 _WATCH_S = 20.0  # for so long after the last need of a supplier, its links do not rest
 _DIALLING_S = 20.0  # from the first host's dialling a new or cut-off broker, until the last one's
 _FULL_AS_LOSSES = 4
+# A home host comes first while it has no more than so many times the emptiest's share, and this much more.
+_HOME_TIMES, _HOME_SHARE = 1.15, 0.1
 
 
 def crowding(hosts: list[Host]) -> dict[Host, float]:
@@ -49,6 +53,7 @@ class Hosts:
         self._unlike_scouts: defaultdict[str, set[str]] = defaultdict(set)  # likewise
         self.customers: defaultdict[str, set[str]] = defaultdict(set)  # by supplier
         self.shares: dict[str, float] = {}  # by company
+        self.homes = HomeHosts(self.serving)
 
     def __iter__(self) -> Iterator[Host]:
         return iter(self._by_name.values())
@@ -225,20 +230,27 @@ class Hosts:
         now_s: float,
         orphan: bool = False,
         dealt: str = "",
+        homes: Collection[Host] = (),
     ) -> Host:
         """The one that would be least crowded. A little chance keeps masters from all picking the same.
 
         The group's recent `losses` count first, since a host whose workers die is always the emptiest.
         A full host counts as a few: it must be asked in the end, as only its refusals end a deadlock.
         For an `orphan` it draws two hosts and takes the emptier, so that masters who place a dead host's
-        groups in the same instant do not all pick one. A `dealt` host comes before emptier ones.
+        groups in the same instant do not all pick one. A `dealt` host comes before emptier ones, and so
+        do `homes` unless their reports show them much fuller: the other brokers are filling their own.
         """
         taken_cores = crowding(candidates)
+        if homes:
+            reported = {h: (cores - h.promised_cores) / h.offer.cores for h, cores in taken_cores.items()}
+            most = _HOME_TIMES * min(reported.values()) + _HOME_SHARE
+            homes = {host for host in homes if reported.get(host, inf) <= most}
 
-        def cost(host: Host) -> tuple[int, bool, bool, float]:
+        def cost(host: Host) -> tuple[int, bool, bool, bool, float]:
             cores, full = host.demand(group)[0], host.lacks_room(group)
             share = (taken_cores[host] + cores) / host.offer.cores * self.random.uniform(1.0, 1.05)
-            return losses[host] + _FULL_AS_LOSSES * full, host.slow_until_s > now_s, host.name != dealt, share
+            unfit = losses[host] + _FULL_AS_LOSSES * full, host.slow_until_s > now_s
+            return *unfit, host.name != dealt, host not in homes, share
 
         costs = {host: cost(host) for host in [h for h in candidates if h.could_hold(group)] or candidates}
         best = min(costs, key=costs.__getitem__)

@@ -8,7 +8,7 @@ from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Role
 from convoy.master.exact.run import Failure
-from convoy.master.placement import needs
+from convoy.master.placement import home_hosts, needs
 from convoy.master.placement.drawing import draw
 from convoy.master.placement.host import Host
 from convoy.master.placement.refusals import ASK_AGAIN_S, PATIENCE_S
@@ -226,7 +226,7 @@ class Reserving:
             or self._wished_host(slot)
         ):
             return []
-        drawn = draw(self._around.hosts, slot.marks.group, self._around.clock.now_s)
+        drawn = draw(self._around.hosts, slot.marks.group, self._around.clock.now_s, self._homes(slot))
         used = {other.working.host for other in self._slots if other.working} if drawn else ()
         return [host for host in drawn if host not in used]
 
@@ -243,7 +243,12 @@ class Reserving:
             return hosts.random.choice(roomy)
         wished, now_s = self._wished_host(slot), self._around.clock.now_s
         self._untried.discard(slot)
-        return hosts.choose(slot.marks.group, roomy, slot.history.lost_on, now_s, dealt=wished)
+        group, homes = slot.marks.group, self._homes(slot)
+        return hosts.choose(group, roomy, slot.history.lost_on, now_s, dealt=wished, homes=homes)
+
+    def _homes(self, slot: Slot) -> list[Host]:
+        is_large = self._job.batch_runs >= home_hosts.LEAST_RUNS
+        return self._around.hosts.homes.of(slot.marks.group.supplier) if is_large else []
 
     def _wished_host(self, slot: Slot) -> str:
         return self._roster.wished_host(slot, Role.WORKING, slot in self._untried)
