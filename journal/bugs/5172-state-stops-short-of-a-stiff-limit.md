@@ -2,7 +2,7 @@
 
 **Found** by the tester of the solver's fixes. 0.7.0 does the same.
 
-**How it shows.** A tank with `x' = 1e-4 - 1e9 * max(x - 1, 0)` stops 2e-7 below its rim, and shows no overflow for 50 s. With 1e7, the overflow is 1.8 s late.
+**How it shows.** A tank with `x' = 3e-4 - 1e9 * max(x - 1, 0)` stops just below its rim, and shows no overflow for over 15 s. With 1e7, the overflow is 0.5 s late.
 
 **Cause.** By reading: within a nudge of the limit, the nudge crosses the kink, so the Jacobian is stiff where the model is not. `is_held` sees that, but `aim` only turns the nudge into the limit again.
 
