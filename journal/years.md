@@ -51,6 +51,8 @@ At `7afa52c6`, three times each, on three cores of a busy machine:
 | Peak memory then | 80 MB | 92 MB |
 | The first start, once | 2.9 s; 103 MB | **67 s; 1,248 MB** |
 
+Since [5450](bugs/5450-a-bad-page-of-heads.md), a start also checks the pages of the heads, which adds 0.3 s at a million.
+
 The first start shelves 4,000 logs a second while it serves. Python keeps that memory until the next restart. The store was in the page cache throughout.
 
 ## Wrong guesses

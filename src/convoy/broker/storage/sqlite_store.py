@@ -38,6 +38,7 @@ STAMP_BYTES = 16
 SWEEP_BYTES = 4 << 20  # wiping writes as much again
 IS_NO_SPARE = "name NOT GLOB 'spare *'"  # of a row of `heads`
 _SPARE = "spare "
+_CHECK_HEADS = "pragma_quick_check('heads')"
 _WAL = "logs.sqlite-wal"
 _CLOSED_NOTE = "logs.closed"  # the store was closed, and left no write-ahead log
 _SWEEP_ROWS = 512
@@ -97,6 +98,7 @@ class Disk:
         self._index = HeadIndex()
         self._reads_all_heads = False  # as it opens, since one of them may be damaged
         self._to_mend: set[str] = set()  # shelved logs of whose heads only the spare could be read
+        self._has_bad_page = False  # among the heads
         self._put_since_failing: dict[tuple[str, int], bool] = {}  # records that could not be read
         self.litter: dict[str, int] = {}  # for each log, the index from which its rows are yet to be removed
         self.damage: Damaged | None = None
@@ -141,10 +143,7 @@ class Disk:
         """The first that a check of the whole database finds."""
         try:
             self._load()
-            [(verdict,)] = self._reader.execute(
-                "SELECT CAST(integrity_check AS BLOB) FROM pragma_integrity_check(1)"
-            )
-            return None if verdict == b"ok" else " ".join(verdict.decode(errors="replace").split())
+            return _first_flaw(self._reader, "pragma_integrity_check(1)")
         except (Damaged, sqlite3.DatabaseError) as error:
             return str(error)
         finally:
@@ -172,7 +171,7 @@ class Disk:
         if self.damage:
             raise self.damage  # a failed read may have cut short the work that this batch is of
         stamp, litter = os.urandom(STAMP_BYTES), dict(self.litter)
-        mended = self._to_mend.copy()
+        mended = self._heads_to_mend()
         try:
             with self._writer:
                 self._copy_heads(mended, _SPARE, "")
@@ -197,6 +196,21 @@ class Disk:
                 self._wal_has_litter = not self._empty_wal(_OWN_READ_MS if self._swept else 0)
                 self._swept = False
 
+    def _heads_to_mend(self) -> set[str]:
+        """None beside a bad page. Writing to it would cost the store, which a peer may need just now."""
+        if self._to_mend and not self._has_bad_page:
+            try:
+                flaw = _first_flaw(self._writer, _CHECK_HEADS)
+            except sqlite3.DatabaseError as error:
+                flaw = str(error)
+            if flaw:
+                self._has_bad_page = True
+                logger.error(
+                    "%s has a bad page (%s); restart this broker while all others are up, to refill it",
+                    self._path, flaw,
+                )  # fmt: skip
+        return set() if self._has_bad_page else self._to_mend.copy()
+
     def _empty_wal(self, patience_ms: int) -> bool:
         """False while a reader is in the way. Another program may read for hours."""
         self._writer.execute(f"PRAGMA busy_timeout = {patience_ms}")
@@ -214,10 +228,12 @@ class Disk:
 
     def head(self, log: str) -> bytes:
         for row in (log, _SPARE + log):
-            with suppress(OSError):
-                if head := read_head(self._query, log, row):
+            with suppress(sqlite3.DatabaseError):
+                if head := read_head(
+                    lambda sql, name: self._reader.execute(sql, (name,)).fetchall(), log, row
+                ):
                     if row != log and log not in self._to_mend:
-                        logger.warning("the head of %s is damaged, and is mended from its spare", log)
+                        logger.warning("the head of %s is damaged, so its spare is read", log)
                         self._to_mend.add(log)
                     return head
         raise self._note_damage(f"the head of {log} cannot be read")
@@ -312,7 +328,12 @@ class Disk:
         return Stored(heads, own.get("ledger"), current, outdated, commits, self._index.shelves)
 
     def _load_heads(self, own: dict[str, bytes]) -> dict[str, bytes]:
-        """Only those of the logs that are on no shelf, if the index accounts for every other."""
+        """Only those of the logs that are on no shelf, if the index accounts for every other.
+
+        A write to a bad page costs the whole store, so that must show before this broker counts as sound.
+        """
+        if flaw := _first_flaw(self._writer, _CHECK_HEADS):
+            raise Damaged(flaw)
         if not self._reads_all_heads and (index := HeadIndex.read(own)):
             named = "WHERE name IN (SELECT value FROM json_each(?))"
             heads = self._intact_rows(f"heads {named}", json.dumps(list(index.awake)))
@@ -472,6 +493,12 @@ def _make_private(folder: Path) -> None:
                 f"{folder} is open to other users, and cannot be closed: {error.strerror}; "
                 "make the broker's user its owner"
             ) from None
+
+
+def _first_flaw(store: sqlite3.Connection, check: str) -> str | None:
+    sql = f"WITH found(line) AS (SELECT * FROM {check}) SELECT CAST(line AS BLOB) FROM found LIMIT 1"
+    [(verdict,)] = store.execute(sql)
+    return None if verdict == b"ok" else " ".join(verdict.decode(errors="replace").split())
 
 
 def _code(error: sqlite3.DatabaseError) -> int:
