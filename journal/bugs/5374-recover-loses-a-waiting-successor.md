@@ -1,4 +1,4 @@
-# 5374: `recover` loses a successor that waits (open)
+# 5374: `recover` loses a successor that waits (fixed)
 
 **Found** by the tester of the fixes to `recover`. 0.7.0 has it too.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `_write_logs` lets a run wait only if its part is held. A successor has none, and `_entry` clears `continues`.
 
-**Fix.** None yet. It should wait on with its predecessor's job.
+**Fix.** A successor that has not begun waits on, and keeps `continues`, if its predecessor's log was recovered. One that was cancelled also does if its predecessor was deleted.
 
-**Test.** `test_a_successor_that_waits_is_not_lost`, which is expected to fail.
+**Test.** `test_a_successor_that_waits_is_not_lost`.

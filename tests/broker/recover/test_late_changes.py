@@ -10,20 +10,24 @@ from support.recovery import Recovered, backups
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
-VOIDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5375: a keep voids the tombstone")
 
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5374: it has no part of its own")
-def test_a_successor_that_waits_is_not_lost(monkeypatch):
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_successor_that_waits_is_not_lost(monkeypatch, is_cancelled):  # bug 5374
     with monkeypatch.context() as patch:
         cluster, _, successor = with_a_waiting_successor(patch, kind=ArchivingCluster, archives=0)
-        stores = backups(cluster, cluster.live())
-    (status,) = Recovered(cluster, stores).status([successor])
-    assert status.error is None
+        if is_cancelled:
+            cluster.demand(rq.Cancel(successor), cluster.live()[0])
+            cluster.run(2)
+        once = Recovered(cluster, backups(cluster, cluster.live()))
+        twice = Recovered(once, backups(once))
+    for new in once, twice:
+        assert not new.report.lost
+        (status,) = new.move_suppliers().finish([successor])
+        assert (status.state, status.error) == ("cancelled" if is_cancelled else "finished", None)
 
 
-@pytest.mark.parametrize("is_kept", [False, pytest.param(True, marks=VOIDED)])
-def test_rows_that_had_expired_stay_gone(is_kept):
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_rows_that_had_expired_stay_gone(is_kept):  # bug 5375
     old = ArchivingCluster()
     batch = batch_of(archived(old, [ring(1)]))
     judge_by_the_files(old)

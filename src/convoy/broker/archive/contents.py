@@ -53,7 +53,7 @@ class Contents:
 def read(shelves: Sequence[Shelf], directories: Sequence[set[str]] = ()) -> Contents:
     """Of one cluster's archives. It reads indexes and statuses, and only lists the other files.
 
-    `directories` are as in `keep_marks.outdated_expiries`.
+    `directories` are as in `keep_marks.kept_too_late`.
     """
     contents = Contents()
     own: dict[str, set[str]] = {}
@@ -146,7 +146,8 @@ def _valid_tombstones(
 ) -> set[str]:
     """Without those that brokers may have written only because they had been put back in time."""
     kept = keep_marks.kept(marks)
-    void = kept | set(map(rows_tombstone, kept))  # brokers end a keep before they delete its batch
+    in_time = kept - keep_marks.kept_too_late(marks, directories)
+    void = kept | set(map(rows_tombstone, in_time))  # brokers end a keep before they delete its batch
     for tombstone in keep_marks.outdated_expiries(marks, directories):
         batch, _, part = tombstone.partition(".")
         if (part or "index") in map(files.kind_of, listings.get(batch, ())):  # no prune has confirmed it

@@ -4,9 +4,9 @@
     retention-N.STAMP     the Nth change of the retention in force
     TOMBSTONE.under-N     that tombstone is an expiry, by brokers that knew N changes of the retention
 
-If a batch's highest N is odd, it is kept, and a tombstone of it or its rows is void. So is an expiry if the
-retention has changed more than N times, unless a prune has removed its files, or a directory has both it and
-all those changes. No file says who asked.
+If a batch's highest N is odd, it is kept, and a tombstone of it or its rows is void, unless a directory shows
+that the rows had expired first. So is an expiry if the retention has changed more than N times, unless a
+prune has removed its files, or a directory has both it and all those changes. No file says who asked.
 
 STAMP stands for the request that made the change. So brokers that were put back in time never know the mark
 of a change that they have forgotten, even if somebody makes that change again.
@@ -15,7 +15,9 @@ of a change that they have forgotten, even if somebody makes that change again.
 import hashlib
 import re
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+
+from convoy.broker.directory.batches import rows_tombstone
 
 _KEEP = re.compile(r"(b[0-9a-f]{10})\.keep-([0-9]+)(?:\.[0-9a-f]+)?")
 _RETENTION = re.compile(r"retention-[0-9]+\.[0-9a-f]+")
@@ -58,6 +60,21 @@ def kept(marks: Iterable[str]) -> set[str]:
     """The batches whose last change begins a keep."""
     changes = sorted((found[1], int(found[2])) for found in map(_KEEP.fullmatch, marks) if found)
     return {batch for batch, last in dict(changes).items() if last % 2}
+
+
+def kept_too_late(marks: set[str], directories: Sequence[set[str]]) -> set[str]:
+    """The batches whose rows had expired for a directory that knows every change of their `keep`.
+
+    Each of the `directories` has the marks of one, and its tombstones.
+    """
+    changes: dict[str, set[str]] = {}
+    for found in filter(None, map(_KEEP.fullmatch, marks.union(*directories))):
+        changes.setdefault(found[1], set()).add(found[0])
+    return {
+        batch
+        for batch, all_ in changes.items()
+        if any(rows_tombstone(batch) in own and all_ <= own for own in directories)
+    }
 
 
 def outdated_expiries(marks: set[str], directories: Iterable[set[str]] = ()) -> set[str]:

@@ -70,7 +70,7 @@ class History:
     overrides: int
     batches: dict[str, Known] = field(default_factory=dict)
     closings: dict[str, dict[Shared, None]] = field(default_factory=dict)  # by supplier
-    marks: set[str] = field(default_factory=set)  # see `keep_marks`
+    marks: set[str] = field(default_factory=set)  # see `keep_marks`. With its tombstones
     has_gaps: bool = False  # records that are intact in no store
 
 
@@ -114,7 +114,7 @@ def _replay(replicas: Replicas, branch: Replica) -> History:
                 case Cancelled() as entry if index <= saved:
                     known(entry.batch).cancellations.setdefault(entry.index, entry.act)
     note_closings()
-    ranks, history.marks = directory.ranks(), directory.keep_marks.all
+    ranks, history.marks = directory.ranks(), directory.keep_marks.all | directory.tombstones
     for name, each in history.batches.items():
         each.kept, each.paused = directory.kept.get(name), directory.pauses.get(name)
         each.was_archived, each.rank = name in directory.seals, ranks.get(name)

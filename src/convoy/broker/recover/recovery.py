@@ -78,6 +78,8 @@ class Recovery:
         self._states = Counter[str]()
         self._suppliers = set[str]()
         self._keys = set[tuple[str, str]]()
+        self._continued = {each.record.predecessor for each in sources.known.values() if each.record}
+        self._found = set[str]()  # of those runs: the ones that have a log in the new cluster
 
     def run(self, on_progress: Callable[[int, int], None] = lambda done, batches: None) -> Report:
         sources, report = self._sources, self._report
@@ -114,13 +116,13 @@ class Recovery:
     def _lose(self, reason: str, name: str) -> None:
         self._report.lost.setdefault(reason, []).append(name)
 
-    def _entry(self, batch: Batch, details: Details) -> Batch:
+    def _entry(self, batch: Batch, details: Details, continues: str = "") -> Batch:
         """A submission that was tried again, in a history that had lost it, has the first one's key."""
         key = batch.id if (batch.customer, batch.key) in self._keys else batch.key
         self._keys.add((batch.customer, key))
         packed, secret = batches.pack(details), secrets.token_bytes(16)
         # A run that was taking over another's rows computes the rest, as its log may hold part of them.
-        batch = structs.replace(batch, disk_use=None, continues="", is_recovered=True)
+        batch = structs.replace(batch, disk_use=None, continues=continues, is_recovered=True)
         return structs.replace(batch, key=key, packed=packed, secret=secret)
 
     def _deleted(self, name: str, known: Known) -> list[Effect]:
@@ -244,7 +246,8 @@ class Recovery:
             has_begun = index < first_later or index in known.begun or batch.id in self._sources.archived
             if versions := self._versions(batch, index, archived):
                 write(index, self._choose(batch, index, versions, known).contents(self._unix_s))
-            elif not has_begun and part in held:  # it waits to be admitted, and gets its job then
+                self._found |= self._continued & {batches.run_id(batch.id, index)}
+            elif not has_begun and (part in held or self._can_succeed(batch, known)):  # it gets its job later
                 self._count_unfinished(batch, index, known)
             else:
                 write(index, [self._end_of_lost(batch, index, known)])
@@ -253,12 +256,21 @@ class Recovery:
             structs.replace(slot, members=members.get(index) or self._stores.place(batch.id))
             for index, slot in zip(slotted, details.slots, strict=True)
         )
-        entries: list[Effect] = [self._entry(batch, structs.replace(details, slots=slots))]
+        continues = "" if 0 in members else batch.predecessor
+        entries: list[Effect] = [self._entry(batch, structs.replace(details, slots=slots), continues)]
         if admitted := {
             index: names for index, names in members.items() if first_later <= index < batch.runs
         }:
             entries.append(Admitted({batch.id: Moves(admitted, list(admitted))}, 0))
         return [*entries, Paused(batch.id, known.paused)] if known.paused else entries
+
+    def _can_succeed(self, batch: Batch, known: Known) -> bool:
+        """A successor's job is its predecessor's, which is older. One that was cancelled can do without."""
+        if not (old := batch.predecessor) or old in self._found:
+            return bool(old)
+        name, index = batches.split(old)
+        deleted = self._sources.known.get(name, Known()).deletions
+        return bool(known.cancellations) and (None in deleted or index in deleted)
 
     def _shared(self, batch: Batch, index: int, archived: list[ArchivedBatch]) -> bytes | None:
         """A table, or a part with waiting runs' jobs."""
