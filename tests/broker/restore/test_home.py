@@ -1,10 +1,11 @@
 """A broker tells its own machine and folder from any other."""
 
 import asyncio
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from types import SimpleNamespace
 
 import pytest
+from support.net import Keys, broker, until
 
 from convoy.broker.restore import home
 
@@ -24,14 +25,9 @@ def config(tmp_path, monkeypatch):
     monkeypatch.setattr(home, "_MACHINE_ID", tmp_path / "machine-id")
     monkeypatch.setattr(home, "socket", SimpleNamespace(gethostname=lambda: "north"))
     monkeypatch.setattr(home, "Credentials", SimpleNamespace(load=load))
-    return SimpleNamespace(name="b1", data=tmp_path / "data", credentials=tmp_path / "credentials")
-
-
-@pytest.mark.xfail(strict=True, reason="bug 5284: a backup from 0.6.0 has no note of its home")
-def test_a_store_from_before_the_notes_is_a_copy_on_another_machine(config):
-    (config.data / "logs.sqlite").touch()
-    home.socket.gethostname = lambda: "south"
-    assert not is_at_home(config)
+    return SimpleNamespace(
+        name="b1", data=tmp_path / "data", credentials=tmp_path / "credentials", brokers={}
+    )
 
 
 def is_at_home(config):
@@ -57,3 +53,39 @@ def test_the_same_folder_on_another_machine_is_a_copy(config, copied, other, cap
     assert not is_at_home(config) and "last ran on another machine" in caplog.text
     home.Home(config).settle()
     assert is_at_home(config)
+
+
+@asynccontextmanager
+async def started_without_a_note(tmp_path, monkeypatch, leads_here):
+    """Gives its wait. The cluster's address for it is its own port, or that of another listener."""
+    keys, location, listen = Keys(tmp_path), SimpleNamespace(), home.listen
+    keys.issue("broker", "b1")
+    (tmp_path / "logs.sqlite").touch()
+    config = SimpleNamespace(
+        name="b1", data=tmp_path, credentials=tmp_path / "b1", listen="127.0.0.1:0", tls=None, proxy="",
+        is_recovered=False, brokers={"b1": location},
+    )  # fmt: skip
+    async with broker(keys, name="real") as real:
+
+        async def note_port(*arguments, **options):
+            own = await listen(*arguments, **options)
+            location.address = (own if leads_here else real).address
+            return own
+
+        monkeypatch.setattr(home, "listen", note_port)
+        waiting = asyncio.create_task(home.Home(config).await_call(stop := asyncio.Event()))
+        yield config, waiting
+        stop.set()
+        await waiting
+
+
+@pytest.mark.parametrize("leads_here", [False, True])
+def test_a_store_from_before_the_notes_runs_only_at_its_address(tmp_path, monkeypatch, caplog, leads_here):
+    async def start():  # bug 5284
+        async with started_without_a_note(tmp_path, monkeypatch, leads_here) as (config, waiting):
+            await until(waiting.done if leads_here else lambda: waiting.done() or "a copy" in caplog.text)
+            assert waiting.done() == leads_here
+        (config.data / home.HOME_FILE).touch()  # as the message advises
+        await asyncio.wait_for(home.Home(config).await_call(asyncio.Event()), 60)
+
+    asyncio.run(start())

@@ -2,12 +2,16 @@
 
 A backup that is started elsewhere has the real broker's name and key, so the cluster would believe all that
 it says. Such a process only listens. If a broker of the cluster dials it, an operator has given the cluster
-this address, so the broker has really moved. Copies never dial, so no number of them can wake each other.
+this address, so the broker has really moved. Copies dial no peer, so no number of them can wake each other.
+
+A store from before the notes is at home if the address that the cluster has for it leads to this process.
 """
 
 import asyncio
 import hashlib
+import itertools
 import logging
+import secrets
 import socket
 from contextlib import closing, suppress
 from pathlib import Path
@@ -16,7 +20,9 @@ from typing import NoReturn
 from convoy.broker.cluster.config import BrokerConfig
 from convoy.errors import Unavailable
 from convoy.text import listed
+from convoy.wire.link.dialer import knock
 from convoy.wire.link.http import Request, Response
+from convoy.wire.link.route import Route
 from convoy.wire.link.server import listen
 from convoy.wire.trust.identity import Credentials, Identity
 from convoy.wire.trust.key_files import write_secret
@@ -26,6 +32,7 @@ log = logging.getLogger(__name__)
 HOME_FILE = "home"
 _MACHINE_ID = Path("/etc/machine-id")
 _POLL_S = 0.05
+_CALL_AGAIN_S, _QUIET_TRIES = 1.0, 2
 
 
 class Home:
@@ -55,21 +62,20 @@ class Home:
                 log.error("cannot write %s, which tells this broker from a copy: %s", path, error.strerror)
 
     async def await_call(self, stop: asyncio.Event) -> None:
-        """Returns at once at home. Elsewhere it returns when a broker has dialled, or `stop` is set."""
-        if not (foreign := [str(path) for path, note in self._notes().items() if note != self._here]):
+        """Returns at once at home. Elsewhere it returns when it has been dialled, or `stop` is set."""
+        config, notes = self._config, self._notes()
+        if any(note not in (self._here, b"") for note in notes.values()):
+            doubt = "last ran on another machine or in another folder"
+        elif not (notes or config.is_recovered) and (config.data / "logs.sqlite").exists():
+            doubt = "has a store that does not say where it last ran, and has not been reached at its address"
+        else:
             return
         why = (
-            f"{self._config.name} last ran on another machine or in another folder, so this may be a "
-            "copy, and does nothing. To try or to restore a backup, use `convoy broker recover`. "
-            "If the broker has moved, give the cluster its address with `convoy broker add`"
+            f"{config.name} {doubt}, so this may be a copy, and does nothing. To try or to restore a backup, "
+            "use `convoy broker recover`. If the broker has moved, give the cluster its address with "
+            "`convoy broker add`"
         )
-        log.error(
-            "%s. If all brokers have moved with their newest data, and will never run at their old places, "
-            "remove %s, and start it again",
-            why,
-            listed(foreign),
-        )
-        called = asyncio.Event()
+        called, secret = asyncio.Event(), f"/{secrets.token_hex(16)}"
 
         def accept(caller: Identity) -> NoReturn:
             if caller.role == "broker" and caller.name != self._config.name:
@@ -77,9 +83,30 @@ class Home:
             raise Unavailable(why)
 
         async def http(request: Request) -> Response:
+            if request.path == secret:
+                called.set()
             return Response(503, b"copy\n")
 
+        async def call_itself(address: str) -> None:
+            for tries in itertools.count(1):
+                await knock(address, Route(config.proxy), secret)
+                if tries == _QUIET_TRIES:
+                    complain()
+                await asyncio.sleep(_CALL_AGAIN_S)
+
+        def complain() -> None:
+            log.error(
+                "%s. If all brokers are here with their newest data, and will never run anywhere else, "
+                "put empty files at %s, and start it again",
+                why, listed(map(str, self._files)),
+            )  # fmt: skip
+
+        if not (own := None if notes else config.brokers.get(config.name)):
+            complain()
         credentials = Credentials.load(self._config.credentials)
         with closing(await listen(self._config.listen, credentials, accept, http, public=self._config.tls)):
+            calling = asyncio.create_task(call_itself(own.address)) if own else None
             while not (called.is_set() or stop.is_set()):
                 await asyncio.sleep(_POLL_S)
+            if calling:
+                calling.cancel()

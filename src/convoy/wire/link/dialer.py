@@ -255,6 +255,16 @@ async def hear_of_intermediates(name: str, address: str, credentials: Credential
     await greet(name, address, route, Greeter(name, credentials.ca, prove, hear, credentials))
 
 
+async def knock(address: str, route: Route, path: str) -> None:
+    """Sends a request for the path, by a broker's way. It proves nothing, and heeds no answer."""
+    with suppress(OSError, ValueError, picows.WSError, ProxyError, ConvoyError):
+        async with asyncio.timeout(HANDSHAKE_LIMIT_S):
+            tls, proxy = public_tls(verified=False), route.proxy_for(address)
+            url = f"wss://{address}{path}"
+            transport, _ = await picows.ws_connect(picows.WSListener, url, ssl_context=tls, proxy=proxy)
+            transport.disconnect()
+
+
 class Dialer:
     """Keeps one connection to a broker up, from `start()` until `stop()`."""
 
