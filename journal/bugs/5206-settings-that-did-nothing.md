@@ -8,7 +8,7 @@
 
 **Fix.** `read/reach.py` compares keys after the merge, for sweeps, variants and `--set` alike. Headings that are a scenario's own keys must be declared as labels.
 
-**What is left.** Only a model knows its aliases. `--set` of a parameter that every case sets under an alias is still overridden in silence: [5219](5219-set-under-a-swept-alias.md).
+Only a model knows its aliases: see [5219](5219-set-under-a-swept-alias.md).
 
 **Cost.** None.
 

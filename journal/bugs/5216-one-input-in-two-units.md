@@ -8,7 +8,7 @@
 
 **Fix.** A plan records the units at both ends of each such connection, and of each that has a factor. A batch, or a rerun on current models, is refused if the factor stays while the ends' units change [unequally](5235-one-factor-served-two-units.md).
 
-**What is left.** Nothing can tell whether the one unit is that which the model expects. A variant that is submitted alone may name a model in other units behind its base's factor, as the base's model is never looked up ([5224](5224-another-model-behind-a-factor.md)). Plans of 0.7.0 have no such record.
+**What is left.** Nothing can tell whether the one unit is that which the model expects. For a variant that is submitted alone, see [5224](5224-another-model-behind-a-factor.md).
 
 **Cost.** None.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Layers are merged where no model is known, and the broker is not told which values came from `--set`.
 
-**Fix.** None yet. The origin of a value would have to name `--set`, and the broker look at the whole batch.
+**Fix.** A scenario lists the parameters that `--set` has given under a sweep. The resolver refuses a case that sets one of them under another name.
 
-**Cost.** None.
+**Cost.** That also refuses a sweep in which only some cases use the alias. With one name it is taken.
 
-**Test.** `test_a_set_under_a_swept_alias_is_refused`, which is expected to fail.
+**Test.** `test_a_set_under_a_swept_alias_is_refused`.

@@ -6,8 +6,10 @@
 
 **Cause.** A broker asks the hosts to look at their folders, and after 2 s takes silence for "current" (4044).
 
-**Fix.** None yet. The host should look again as the unit starts, and the master record a note. A note on mere silence was not added, as it would appear on sound runs whenever a host is busy.
+**Fix.** The job lists the models whose hosts did not answer. Its master asks again before it leads the run, and saves a new job with the outcome. Only a silence of 30 s, from a supplier that is connected, leaves a note of its own.
 
-**Cost.** None.
+A note on any silence would appear on sound runs whenever a host is busy. A longer wait would hold up submissions.
 
-**Test.** `test_a_file_that_was_replaced_while_its_hosts_were_silent_is_noticed_later`, which is expected to fail.
+**Cost.** One more question and one more record for each such run.
+
+**Tests.** `tests/broker/submit/test_current_builds.py`, by this number.

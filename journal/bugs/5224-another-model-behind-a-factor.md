@@ -6,8 +6,16 @@
 
 **Cause.** Only a broker knows a model's units, and it is not told which model the factor was written for.
 
-**Fix.** None yet. A batch that has both, such as a sweep, is [refused](5216-one-input-in-two-units.md). `convert = true` is right for any model.
+**Fix.** For each plain number that a layer inherits, the reader notes the model and signal that it met where it was written, if they are others now (`Former`). The resolver looks both up, and refuses a change of unit. That is one rule for factors, limits, parameters and events, in variants, sweeps and `--set`. A key that is written with a sweep of models is meant for those.
 
-**Cost.** None.
+| If the former model is not on offer | Verdict |
+| --- | --- |
+| Take everything | The usual reason for a variant is that a model was replaced, so the false pass would stay. |
+| Refuse everything | Nearly every file has plain parameters, so no such variant would run. |
+| **Refuse limits and factors, and take the rest** | Chosen. They are few, and stating a unit settles them for good. |
 
-**Test.** `test_a_factor_stays_with_the_model_that_it_was_written_for`, which is expected to fail.
+A customer's own FMU is on offer only if the batch runs it. For a build that is gone, the model's current one stands in.
+
+**Cost.** Those refusals. The broker decodes the former model's interface too.
+
+**Tests.** `tests/scenario/read/test_inherited_in_doubt.py`.

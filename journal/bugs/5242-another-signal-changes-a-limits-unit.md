@@ -6,6 +6,6 @@
 
 **Cause.** A check's former output is never looked up, and a factor's only in today's model.
 
-**Open.** The base's models must be looked up, as for [5357](5357-a-plain-limit-changes-its-unit.md).
+**Fix.** That of [5224](5224-another-model-behind-a-factor.md). A plain limit must also be given again if its rule changes between a signal and an expression, which counts in SI units.
 
-**Test.** `tests/scenario/read/test_layer_refusals.py`, by this number.
+**Tests.** `test_layer_refusals.py` and `test_inherited_in_doubt.py` in `tests/scenario/read`, by this number.

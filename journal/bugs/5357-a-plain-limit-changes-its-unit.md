@@ -8,8 +8,8 @@
 
 **Fix.** A layer that changes a figure's unit must give its plain limits again. A batch in which one plain limit meets an output in two units is refused, unless it is a 0 that both share.
 
-**What is left.** A variant or `--set` that names another model is accepted if it is submitted alone, as in [5224](5224-another-model-behind-a-factor.md). `test_inherited_in_doubt.py` expects that failure.
+A variant that is submitted alone is held to its base's model, as in [5224](5224-another-model-behind-a-factor.md).
 
 **Cost.** Unrelated files with the same rule in two units must state them, or use two batches.
 
-**Test.** `tests/scenario/read/test_layer_refusals.py`, by this number.
+**Tests.** `test_layer_refusals.py` and `test_inherited_in_doubt.py` in `tests/scenario/read`, by this number.

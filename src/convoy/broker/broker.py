@@ -30,13 +30,13 @@ from convoy.broker.questions import Answerers
 from convoy.broker.restore.receipts import Notary, ReceiptBook
 from convoy.broker.restore.startup_check import REVIEW_S, StartupCheck
 from convoy.broker.runs import branches, precedents, reruns
+from convoy.broker.runs.current_builds import CurrentBuilds
 from convoy.broker.runs.disk_budget import DiskBudget
 from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.local_status import Reporter
 from convoy.broker.runs.saved_inputs import InputService
 from convoy.broker.runs.seats import SeatRequests
 from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
-from convoy.broker.submit.current_builds import CurrentBuilds
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Resolution
 from convoy.broker.upkeep import (
@@ -148,7 +148,8 @@ class Broker:
             cluster, shell, self._hosts, random.getrandbits(60), startup_check.withholds
         )
         self.disk_budget = DiskBudget(cluster, self._beat)
-        self.held = held = LocalRuns(cluster, self.receipts, self.disk_budget)
+        self._builds = CurrentBuilds(cluster, shell.to_host)
+        self.held = held = LocalRuns(cluster, self.receipts, self.disk_budget, self._builds)
         self._sweeper, self._reporter = Sweeper(cluster, held), Reporter(cluster, held)
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
@@ -158,7 +159,6 @@ class Broker:
         self._seats = SeatRequests(cluster)
         self._removal = BrokerRemoval(cluster)
         self.verdicts = Verdicts(cluster, held.tables)
-        self._builds = CurrentBuilds(cluster, shell.to_host)
         self._dispatcher = dispatcher = Dispatcher(
             cluster, startup_check, held, self.verdicts, random, shell.resolve, self._builds
         )

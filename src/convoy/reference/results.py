@@ -4,9 +4,9 @@ import os
 import re
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -26,6 +26,7 @@ from convoy.scenario.model import own_models
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.interface import Interface
 from convoy.scenario.model.plan import Plan
+from convoy.scenario.resolve import formers
 from convoy.scenario.resolve.resolver import resolve_all
 from convoy.scenario.semantics.stop_watch import Stop
 from convoy.text import quoted, suggestion
@@ -60,9 +61,10 @@ def reference_results(
         names = {text: f"{_OWNER}/{own_models.model_name(path.stem, path)}" for text, path in own.items()}
         fmus = _find_fmus(scenarios, folder) | {names[text]: path for text, path in own.items()}
         scenarios = own_models.renamed(scenarios, names)
+        former = list(_former_models(scenarios, folder, fmus.keys(), Path(scratch)))
         with ThreadPoolExecutor(jobs or len(os.sched_getaffinity(0))) as pool:
             text_bytes = _USUAL_TEXT_BYTES
-            resolved = partial(_resolved, scenarios, fmus, Path(scratch), access or Access())
+            resolved = partial(_resolved, scenarios, fmus, former, Path(scratch), access or Access())
             plans, by_hash = resolved(text_bytes)
             while True:
                 tried = list(pool.map(partial(_try, by_hash, hang_timeout_s), plans))
@@ -108,6 +110,7 @@ def _result(
 def _resolved(
     scenarios: Sequence[Scenario],
     fmus: dict[str, Path],
+    former: list[Interface],
     scratch: Path,
     access: Access,
     text_bytes: int,
@@ -122,7 +125,7 @@ def _resolved(
     for model in models.values():
         confinement.require(model)
     models = {name: probed(model) for name, model in models.items()}
-    plans = resolve_all(scenarios, [_interface(name, model) for name, model in models.items()])
+    plans = resolve_all(scenarios, [*(_interface(name, model) for name, model in models.items()), *former])
     return plans, {model.sha256: model for model in models.values()}
 
 
@@ -143,8 +146,25 @@ def _try(models: dict[str, Model], hang_timeout_s: float, plan: Plan) -> tuple[S
     return stop, 0
 
 
+def _fmus_in(folder: Path) -> dict[str, Path]:
+    return {f"{fmu.parent.name}/{fmu.stem}": fmu for fmu in sorted(folder.glob("*/*.[fF][mM][uU]"))}
+
+
+def _former_models(
+    scenarios: Sequence[Scenario], folder: Path, running: Collection[str], scratch: Path
+) -> Iterator[Interface]:
+    """Those that a layer has replaced, if they are in the folder. Only their units are read."""
+    wanted = {model for each in scenarios for model in formers.models(each)}.difference(running)
+    for number, (name, fmu) in enumerate(_fmus_in(folder).items() if wanted else ()):
+        if name in wanted:
+            with suppress(ConvoyError):
+                yield _interface(
+                    name, unpack(fmu, scratch / f"former-{number}", _USUAL_TEXT_BYTES, wine=True)
+                )
+
+
 def _find_fmus(scenarios: Sequence[Scenario], folder: Path) -> dict[str, Path]:
-    present = {f"{fmu.parent.name}/{fmu.stem}": fmu for fmu in sorted(folder.glob("*/*.[fF][mM][uU]"))}
+    present = _fmus_in(folder)
     wanted = {u.model for each in scenarios for u in each.units.values() if not own_models.is_path(u.model)}
     if wanted and not present:
         raise Refused(f"{folder}: holds no SUPPLIER/MODEL.fmu")

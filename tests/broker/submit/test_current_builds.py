@@ -6,6 +6,7 @@ from support import front
 from support.front import Cluster, ring
 
 from convoy.wire.messages.hosting import Look, Looked, Offer
+from convoy.wire.messages.requests import Cancel
 
 
 @pytest.fixture
@@ -57,10 +58,23 @@ def test_one_silent_host_costs_no_time_and_all_only_a_little(folders):
     assert not notes and 2 <= took_s < 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5222: silence passes for a current build")
-def test_a_file_that_was_replaced_while_its_hosts_were_silent_is_noticed_later(folders):
+def test_a_file_that_was_replaced_while_its_hosts_were_silent_is_noticed_later(folders):  # bug 5222
     cluster = Cluster(hosts=2)
     folders.update({"ash-1": None, "ash-2": None})
     _, _, runs = submitted(cluster)
     folders.update({"ash-1": {}, "ash-2": {}})
     assert all("not current" in " ".join(status.notes) for status in cluster.finish(runs))
+
+
+@pytest.mark.parametrize(("answers", "said"), [(True, []), (False, ["no host said"])])
+def test_silence_leaves_a_note_only_if_it_lasts(folders, answers, said):  # bug 5222
+    cluster = Cluster(hosts=2)
+    folders.update({"ash-1": None, "ash-2": None})
+    _, _, runs = submitted(cluster)
+    cluster.run(5)
+    cluster.demand(Cancel(runs[0]))
+    if answers:
+        folders.clear()
+    cancelled, status = cluster.finish(runs)
+    assert (cancelled.state, status.state) == ("cancelled", "finished")
+    assert [note[:12] for note in status.notes if "build" in note] == said

@@ -139,10 +139,10 @@ def test_a_set_under_a_sweep_is_refused_in_any_spelling(plans, swept, change):  
     assert plans(CYCLE, f"sweep.{swept}", change, "remove=sweep", cases=cases)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 5219: only the broker knows aliases")
-def test_a_set_under_a_swept_alias_is_refused(plans):
-    with pytest.raises(Refused):
+def test_a_set_under_a_swept_alias_is_refused(plans):  # bug 5219
+    with pytest.raises(Refused, match='--set gives "gain", which the sweep sets as "factor"'):
         plans("", "sweep.grid.a.factor = [1, 2]", "units.a.parameters.gain=5")
+    assert plans("units.a.parameters.gain = 5", "sweep.grid.a.factor = [1, 2]", "units.a.parameters.load=5")
 
 
 def test_it_is_taken_if_one_case_leaves_it(plans):  # bug 5206
@@ -291,8 +291,7 @@ def test_a_row_of_no_height_is_hidden(plans, tmp_path):  # bug 5223
         plans("", 'sweep.cases = "cases.xlsx"')
 
 
-@pytest.mark.xfail(strict=True, reason="bug 5224: the base's model is never looked up")
-def test_a_factor_stays_with_the_model_that_it_was_written_for(tmp_path):
+def test_a_factor_stays_with_the_model_that_it_was_written_for(tmp_path):  # bug 5224
     units = {"ash/old": "km/h", "ash/new": "m/s"}
     models = [MODEL, *(interface(name, outputs=(Variable("v", unit=each),)) for name, each in units.items())]
     (tmp_path / "car.toml").write_text(
@@ -379,7 +378,7 @@ def test_a_range_settles_no_last_row_that_it_was_not_written_for(plans, last):  
     assert plans(base.replace("B12", "B6"), variant, other=other)  # a file of the same form
 
 
-@pytest.mark.parametrize("below", ["11,4,NaN", "11,n/a,7"])
+@pytest.mark.parametrize("below", ["11,4,NaN", "11,n/a,7", "11 min,,", "0:00:11,,", "11 late,4,7"])
 def test_a_range_cuts_off_no_sample_with_a_gap(plans, below):  # bug 5359
     other = samples(11).replace("\n", ",7\n").replace("],7", "],height") + below
     with pytest.raises(Refused, match="line 13: samples go on"):
@@ -422,13 +421,11 @@ def test_a_shared_constant_keeps_its_unit_for_a_parameter_without_one(tmp_path, 
     assert (unit(plan, "a").parameters["gain"], unit(plan, "w").parameters["t0"]) == (20, 293.15)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 5242: outputs are not compared")
-def test_a_plain_limit_stays_with_the_unit_of_its_signal(plans):
+def test_a_plain_limit_stays_with_the_unit_of_its_signal(plans):  # bug 5242
     with pytest.raises(Refused):
         plans(PACK + 'checks.c = { signal = "b.q", max = 100 }', "", "checks.c.signal=b.p")
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 5243: what starts with a digit counts as a time")
-def test_a_dated_footer_is_no_sample(plans):
+def test_a_dated_footer_is_no_sample(plans):  # bug 5243
     other = samples(11) + "2026-03-01 exported by,logger\n"
     assert plans(CYCLE + 'tables.t.range = "A1:B12"', 'tables.t.file = "other.csv"', other=other)

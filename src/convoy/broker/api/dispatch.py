@@ -19,9 +19,9 @@ from convoy.broker.cluster.idempotency import Overtaken, Tickets
 from convoy.broker.directory import batches
 from convoy.broker.restore.startup_check import StartupCheck
 from convoy.broker.runs import survival
+from convoy.broker.runs.current_builds import CurrentBuilds
 from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.verdicts import Verdicts
-from convoy.broker.submit.current_builds import CurrentBuilds
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Gone, Resolution, Submissions
 from convoy.errors import ConvoyError, Refused, Unavailable

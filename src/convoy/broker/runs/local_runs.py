@@ -15,6 +15,7 @@ from convoy.broker.directory.batches import split
 from convoy.broker.restore.receipts import ReceiptBook
 from convoy.broker.runs import successors
 from convoy.broker.runs.branches import Branches
+from convoy.broker.runs.current_builds import CurrentBuilds
 from convoy.broker.runs.disk_budget import DiskBudget
 from convoy.broker.runs.empty_logs import EmptyLogs
 from convoy.broker.runs.memory_budget import Claim, MemoryBudget, Rest
@@ -48,7 +49,9 @@ _decode_job = msgspec.msgpack.Decoder(Job).decode
 class LocalRuns:
     """Keeps nothing in memory for a run that has ended."""
 
-    def __init__(self, cluster: Cluster, receipts: ReceiptBook, disk_budget: DiskBudget) -> None:
+    def __init__(
+        self, cluster: Cluster, receipts: ReceiptBook, disk_budget: DiskBudget, builds: CurrentBuilds
+    ) -> None:
         self.led: dict[str, float] = {}  # runs that `masters` has, and since when
         self.suppliers: dict[str, frozenset[str]] = {}  # of each of those
         self.released = 0  # how many have left `led`
@@ -63,6 +66,7 @@ class LocalRuns:
         self.branches = Branches(cluster, self.epochs, self._look_at)
         self._disk_budget = disk_budget
         self._receipts = receipts
+        self._builds = builds
         self._cluster = cluster
         self._logs = cluster.logs
         self._masters = cluster.masters
@@ -310,6 +314,8 @@ class LocalRuns:
             self._pause_unled(run)
         elif absent := self._in_vain(job := _decode_job(first_record)):
             self.room.rest(run, True, Rest(absent))
+        elif job.unheard and not self._directory.cancellation(run):
+            self._confirm_builds(job, term)
         elif job.shared or self._resumes(run):
             self._awaiting[term] = []
             self._tasks.spawn(self._lead_when_ready(job, term))
@@ -326,6 +332,29 @@ class LocalRuns:
         finally:
             del self._awaiting[run, epoch]
             self._look_at([run])
+
+    def _confirm_builds(self, job: Job, term: tuple[str, int]) -> None:
+        """It is led once the job that says what came of this is saved."""
+        run, suppliers = job.id, {model.partition("/")[0] for model in job.unheard}
+
+        def is_wanted() -> bool:
+            is_held = self._directory.cancellation(run) or self._is_paused(run)
+            return self._is_ours(*term) and not (is_held or any(map(self._cluster.is_absent, suppliers)))
+
+        async def ask() -> None:
+            try:
+                if settled := await self._builds.settled(job, is_wanted):
+                    mark = self._job_marks[run] = max(self._logs.last_mark(run, Kind.JOB), 0) + 1
+                    self._logs.append(run, Kind.JOB, mark, msgspec.msgpack.encode(settled))
+            finally:
+                del self._awaiting[term]
+                self._look_at([run])
+
+        if absent := frozenset(filter(self._cluster.is_absent, suppliers)):
+            self.room.rest(run, self._is_new(run), Rest(absent))
+        else:
+            self._awaiting[term] = []
+            self._tasks.spawn(ask())
 
     def _is_new(self, run: str) -> bool:
         return all(self._logs.last_mark(run, kind) < 0 for kind in (Kind.ROWS, Kind.PLACES))

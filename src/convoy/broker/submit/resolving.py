@@ -27,7 +27,7 @@ from convoy.scenario.model.definition import Scenario, at
 from convoy.scenario.model.interface import CELL_BYTES, Interface
 from convoy.scenario.model.plan import Group, GroupSpec, Plan, UnitSpec
 from convoy.scenario.model.within import Within
-from convoy.scenario.resolve import build_remarks, dates
+from convoy.scenario.resolve import build_remarks, dates, formers
 from convoy.scenario.resolve.cases import Cases
 from convoy.scenario.resolve.implied_units import ImpliedUnits
 from convoy.scenario.resolve.resolver import notes, resolve_all
@@ -72,6 +72,7 @@ class Order(Struct):
     unoffered: dict[str, int] = {}  # by model: the reason
     others: list[str] = []  # the customer's models that are not in `models`
     outdated: list[str] = []  # models whose current build is no longer their owner's file
+    unheard: list[str] = []  # models whose hosts did not say
     keepers: list[str] = []  # models of which hosts keep pure states
     parents: Parents = field(default_factory=Parents)
 
@@ -215,6 +216,9 @@ class _Resolver:
         models, wanted = self._order.models, {unit.model for unit in scenario.units.values()}
         self.used |= wanted
         offered = [version for model in wanted if model in models for version in self._versions(model)]
+        former = [
+            v for model in formers.models(scenario) - wanted if model in models for v in self._versions(model)
+        ]
         if unhosted := min(filter(own_models.is_own, wanted - models.keys()), default=None):
             raise Unavailable(f"no host offers it {quoted(unhosted)}")  # it may have dialled other brokers
         if not wanted <= models.keys():  # an unknown model is refused with the name of the nearest
@@ -225,7 +229,7 @@ class _Resolver:
         with at(scenario.origin):
             parent = self._brancher.plan(scenario.start_from.run) if scenario.start_from else None
         scenario = structs.replace(scenario, date=parent.date) if parent else scenario
-        (plan,) = resolve_all([scenario], offered, self._order.costs_s, self._implied, parent)
+        (plan,) = resolve_all([scenario], [*former, *offered], self._order.costs_s, self._implied, parent)
         plan = build_remarks.added(plan, offered, self._order.outdated)
         if self._order.batch:
             plan = dates.dated(plan, offered, int(self._order.submitted_at))
@@ -277,12 +281,12 @@ def _waiting_runs(runs: Iterator[_Run]) -> Iterator[Part]:
 
 def _pieces(order: Order) -> Iterator[Piece]:
     parcel = unpack_scenarios(order.scenarios)
-    used = _uses(parcel, {*order.models, *order.others})
+    used, to_run = _uses(parcel, {*order.models, *order.others})
     if used.models - order.models.keys() or used.parents - order.parents.by_name.keys():
         yield used
         return
     if order.batch:
-        yield Digest(_digest(parcel), used.models)
+        yield Digest(_digest(parcel), to_run)
     resolver, stored_bytes = _Resolver(order, parcel), 0
     runs, said = resolver.runs(), resolver.said
     for piece in chain[Runs | Part](_first_runs(order, islice(runs, order.at_once)), _waiting_runs(runs)):
@@ -299,13 +303,15 @@ def _pieces(order: Order) -> Iterator[Piece]:
     yield Finished(shown, sorted(resolver.used))
 
 
-def _uses(parcel: Parcel, known_models: set[str]) -> Uses:
-    models, parents = set[str](), set[str]()
+def _uses(parcel: Parcel, known_models: set[str]) -> tuple[Uses, list[str]]:
+    """Also those of its models that are to run."""
+    models, former, parents = set[str](), set[str](), set[str]()
     for scenario in map(parcel.bare_scenario, range(len(parcel.entries))):
         models.update(unit.model for unit in scenario.units.values())
+        former |= formers.models(scenario)
         parents.update([scenario.start_from.run] if scenario.start_from else ())
     limits.require(len(parents), MOST_PARENTS, "runs that one batch starts from")
-    return Uses(sorted(models & known_models), sorted(parents))
+    return Uses(sorted((models | former) & known_models), sorted(parents)), sorted(models & known_models)
 
 
 def _with_needs(plan: Plan, scenario: Scenario, offered: list[Interface]) -> Plan:
@@ -343,7 +349,7 @@ def _digest(parcel: Parcel) -> bytes:
         scenario = structs.replace(scenario, origin="", tables=tables, mentions={}, vehicle_units={})
         events = tuple(structs.replace(event, name=None) for event in scenario.events)
         scenario = structs.replace(scenario, units=units, connections=wires, events=events, followers={})
-        scenario = structs.replace(scenario, former_sources={})
+        scenario = structs.replace(scenario, formers=(), overlaid=())
         digest.update(msgspec.msgpack.encode((scenario, entry.shared)))
     for part in parts([numbers.size_bytes for numbers in parcel.tables], 16, 256 << 10):
         digest.update(msgspec.msgpack.encode(parcel.tables[part.start : part.stop]))
@@ -363,6 +369,9 @@ def _job(order: Order, index: int, scenario: Scenario, plan: Plan, branch: Branc
     job = structs.replace(
         job, keeps_edition=not plan.edition, original=original, bound_units=bound, branch=branch
     )
+    if order.unheard:
+        unpinned = {unit.model for unit in scenario.units.values() if unit.version is None}
+        job = structs.replace(job, unheard=tuple(sorted(unpinned.intersection(order.unheard))))
     if asked := {plan.shareable(round(seconds / plan.step_s)) for seconds in scenario.save_at} - {0}:
         job = structs.replace(job, save_steps=tuple(sorted(asked)))
     return job

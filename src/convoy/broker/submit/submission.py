@@ -31,8 +31,8 @@ from convoy.broker.directory import batches
 from convoy.broker.directory.batches import Batch, Details, DiskUse, Later, Slot
 from convoy.broker.directory.entries import Abandoned
 from convoy.broker.runs import disk_budget
+from convoy.broker.runs.current_builds import CurrentBuilds
 from convoy.broker.runs.local_runs import STORE_S
-from convoy.broker.submit.current_builds import CurrentBuilds
 from convoy.broker.submit.parents import Parents
 from convoy.broker.submit.resolving import (
     Digest,
@@ -287,9 +287,12 @@ class Submissions:
 
     async def _note_outdated(self, work: _Work, models: list[str], gone: Gone) -> None:
         """Plans must name such builds, so the work begins again if there are any."""
-        if outdated := await self._builds.outdated(models):
+        sight = await self._builds.look(
+            {each: self._cluster.catalogue.current_build(each) for each in models}
+        )
+        if sight.outdated or sight.unheard:
             work.resolution.close()
-            work.order.outdated = outdated
+            work.order.outdated, work.order.unheard = sight.outdated, sight.unheard
             work.resolution = self._start(work.order)
             await self._next(work, gone)  # the digest again
 

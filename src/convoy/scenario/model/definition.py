@@ -1,7 +1,7 @@
 """A scenario as the engineer stated it, with every file read. It travels to the broker unresolved."""
 
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Literal
 
@@ -171,6 +171,29 @@ class Stored(Struct, frozen=True):
     outputs: tuple[str, ...] = ()  # those among its result's columns
 
 
+class End(Struct, frozen=True, array_like=True):
+    """A variable of a model, or else a column or a constant with its unit."""
+
+    signal: str
+    model: str = ""
+    version: str | None = None
+    unit: str = ""
+
+    @classmethod
+    def of(cls, signal: str, units: Mapping[str, Unit], unit: str | None = None) -> "End":
+        owner = units.get(signal.partition(".")[0])
+        return cls(signal, owner.model, owner.version) if owner else cls(signal, unit=unit or "")
+
+
+class Former(Struct, frozen=True, array_like=True):
+    """What an inherited key was written for, if a later layer has named another model or signal."""
+
+    section: str
+    name: str  # of the entry. An event that has none goes by its number
+    key: str  # empty for a connection
+    ends: tuple[End, ...]  # what it met. A connection has its source and its target
+
+
 class Scenario(Struct, frozen=True, omit_defaults=True):
     """One run's units, connections, tables and times."""
 
@@ -199,8 +222,8 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     within: Within | None = None
     start_from: StartFrom | None = None
     save_at: tuple[float, ...] = ()  # seconds at which suppliers keep its state, for runs that start from it
-    # By connection, if its factor was written for another source: that, and its unit if a file has it.
-    former_sources: dict[str, tuple[str, str]] = {}
+    formers: tuple[Former, ...] = ()
+    overlaid: tuple[str, ...] = ()  # as UNIT.PARAMETER, what `--set` has given under a sweep
 
     @property
     def earlier(self) -> Stated | None:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.model import toml_file
-from convoy.scenario.model.definition import Scenario
+from convoy.scenario.model.definition import End, Scenario
 from convoy.text import printable, quoted
 
 _MARK = "@"
@@ -76,6 +76,10 @@ def renamed(scenarios: list[Scenario], models: Mapping[str, str]) -> list[Scenar
 
     def rename(scenario: Scenario) -> Scenario:
         own = {n: replace(u, model=models[u.model]) for n, u in scenario.units.items() if u.model in models}
-        return replace(scenario, units=scenario.units | own)
+        formers = (replace(each, ends=tuple(map(rename_end, each.ends))) for each in scenario.formers)
+        return replace(scenario, units=scenario.units | own, formers=tuple(formers))
+
+    def rename_end(end: End) -> End:
+        return replace(end, model=models.get(end.model, end.model))
 
     return list(map(rename, scenarios)) if models else scenarios

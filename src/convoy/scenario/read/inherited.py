@@ -1,4 +1,4 @@
-"""For which table or constant an inherited key was written.
+"""For which table, constant or model an inherited key was written.
 
 A `range` is right for one sheet, and a `factor` or a plain limit for one unit of measure. A later layer may
 replace that sheet or that unit, and leave the key as it was.
@@ -6,6 +6,7 @@ replace that sheet or that unit, and leave the key as it was.
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 from convoy.errors import Refused
 from convoy.scenario.model import raw_values
@@ -14,6 +15,41 @@ from convoy.scenario.model.rules import Check, Figure
 from convoy.scenario.read.overlay import Key
 from convoy.scenario.read.tables.entry import TableEntry
 from convoy.scenario.read.vehicle_file import Layer, VehicleFile
+
+
+class Written(NamedTuple):
+    """A key whose meaning depends on a unit of measure. See `definition.Former`."""
+
+    place: tuple[str, str, str]
+    signals: tuple[str, ...]  # that it meets now
+    writer: VehicleFile
+    then: tuple[str, ...]  # that it met there
+
+
+def plain_keys(layers: Sequence[Layer]) -> Iterator[Written]:
+    """Connections that do not convert, and limits, parameters and events' values that may state no unit."""
+    file = layers[-1].file
+    for wire, old, source in wires(layers):
+        yield Written(("connections", wire.key, ""), (wire.source, wire.target), old, (source, wire.target))
+    for section in ("checks", "figures", "stops"):
+        rules: dict[str, Check | Figure] = getattr(file, section)
+        for name, rule in rules.items():
+            for key in (key for key, level in rule.levels() if not isinstance(level, str)):
+                old = _writer(layers, (section, name), key)
+                if (then := getattr(old, section)[name]).signal:
+                    yield Written((section, name, key), (*rule.signals(),), old, (*then.signals(),))
+    for name, unit in file.units.items():
+        with suppress(Refused):  # it is refused later, with its place
+            for key in raw_values.flattened(unit.parameters):
+                old, signals = _writer(layers, ("units", name, "parameters"), key), (f"{name}.{key}",)
+                yield Written(("units", name, key), signals, old, signals)
+    first = {repr(event): each.file for each in reversed(layers) for event in each.file.events}
+    inputs = {(id(each.file), event.name): event.input for each in layers for event in each.file.events}
+    for number, event in enumerate(file.events, 1):
+        key = "set" if event.add is None else "add"
+        old = _writer(layers, ("events", event.name), key) if event.name else first[repr(event)]
+        was = inputs.get((id(old), event.name), event.input) if event.name else event.input
+        yield Written(("events", event.name or str(number), key), (event.input,), old, (was,))
 
 
 def ranged(layers: Sequence[Layer], table: str) -> TableEntry:
@@ -78,6 +114,6 @@ def _sources(file: VehicleFile) -> dict[str, list[str]]:
 
 
 def _writer(layers: Sequence[Layer], entry: Key, *keys: str) -> VehicleFile:
-    """As of the last layer that gave one of the entry's keys. Some layer has, if the entry has it."""
+    """As of the last layer that gave one of the entry's keys."""
     gave = (each for each in reversed(layers) if any(each.gives((*entry, key)) for key in keys))
-    return next(gave).file
+    return next(gave, layers[-1]).file

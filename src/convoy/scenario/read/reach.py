@@ -113,6 +113,12 @@ def require_unswept(layer: Layer, cases: Sequence[Case]) -> None:
             raise Refused(f"every case sets {overlay.spelled(key)} itself; change the sweep, or remove that")
 
 
+def parameters_of(layer: Layer) -> tuple[str, ...]:
+    """Those that it gives, as UNIT.PARAMETER."""
+    given = (swept_as for key, swept_as, _ in _settings(layer.file) if layer.gives(key))
+    return tuple(f"{owner}.{name}" for kind, owner, name in given if kind == "parameter")
+
+
 def sets(case: Case, key: Key, value: Value = None) -> bool:
     """Whether the case leaves nothing of that value, by setting it, its array, or each of its elements."""
     if key.kind != "parameter":

@@ -4,7 +4,7 @@ import math
 import os
 import re
 from array import array
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
@@ -22,6 +22,7 @@ from convoy.scenario.read.tables.entry import TableEntry
 from convoy.text import quoted
 
 _MDF_SUFFIXES = (".mf4", ".mdf")
+_WORD = re.compile(r"[^\W\d_]{2,}")
 
 
 def read(
@@ -78,14 +79,21 @@ def _read(
         return sheet_table.read(sheet, entry, columns, step_s)
 
 
-def _require_uncut(sheet: spreadsheet.Sheet, entry: TableEntry, columns: tuple[str, ...]) -> None:
-    """The line below the range is a sample if it has a time, whatever its other cells hold."""
-    if not sheet.below:
-        return
+def _is_sample(cells: Sequence[str], block: table_block.Block) -> bool:
+    """It is if it has a time, whatever its other cells hold. Other words and no values make it a footer."""
     from convoy.scenario.read.tables.numerals import starts_number
+    from convoy.scenario.read.tables.time_columns import clock_s, is_unit
 
-    time, within = table_block.find(sheet, entry, columns).time, entry.range
-    if time < len(sheet.below.cells) and starts_number(sheet.below.cells[time]):
+    if block.time >= len(cells) or not starts_number(time := cells[block.time]):
+        return False
+    words = {*_WORD.findall(time)}.difference(_WORD.findall(block.rows[-1].cells[block.time]))
+    values = (cells[place] for place in block.used if place != block.time and place < len(cells))
+    return clock_s(time) is not None or all(map(is_unit, words)) or any(map(starts_number, values))
+
+
+def _require_uncut(sheet: spreadsheet.Sheet, entry: TableEntry, columns: tuple[str, ...]) -> None:
+    within = entry.range
+    if sheet.below and _is_sample(sheet.below.cells, table_block.find(sheet, entry, columns)):
         open_ended = cell_range.line_to_add(cell_range.parse(within).columns, sheet.header.line)
         raise Refused(
             f"line {sheet.below.line}: samples go on below range = {quoted(within)}, which was written for "

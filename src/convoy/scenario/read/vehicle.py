@@ -2,7 +2,7 @@
 
 import os
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,6 +12,8 @@ from convoy.errors import Refused
 from convoy.scenario.model import limits, raw_values, tuning, validation
 from convoy.scenario.model.definition import (
     CONSTANTS,
+    End,
+    Former,
     Origin,
     Scenario,
     Series,
@@ -43,8 +45,10 @@ class Vehicle:
         self._readings: dict[str, dict[tuple[int, str], VehicleFile]] = {}  # see `inherited.readings`
         for signal, old, old_signal in inherited.readings(layers) if len(layers) > 1 else ():
             self._readings.setdefault(signal, {})[id(old), old_signal] = old
-        wires = inherited.wires(layers) if len(layers) > 1 else ()
-        self._rewired = {w.key: (old, was) for w, old, was in wires if w.has_factor and was != w.source}
+        plain = inherited.plain_keys(layers) if len(layers) > 1 else ()
+        self._inherited = [each for each in plain if each.writer is not file]
+        self._formers: dict[str, tuple[Former, ...]] = {}  # by the models that a case names
+        self.overlaid: tuple[str, ...] = ()  # see `Scenario`
         self._tables_read = tables_read
         self._units: dict[str, Unit] = {}
         with at(f"{path}: {CONSTANTS}"):
@@ -182,7 +186,8 @@ class Vehicle:
                 start_from=file.start_from,
                 save_at=file.save_at,
                 vehicle_units=self._changed_units(tables),
-                former_sources={key: self._former(*each) for key, each in self._rewired.items()},
+                formers=self._formers_in(case, units),
+                overlaid=self.overlaid,
             )
             validation.check(scenario)
             for name in entries:
@@ -203,9 +208,25 @@ class Vehicle:
                         changed[f"{name}.{column}"] = own or ""
         return changed
 
-    def _former(self, file: VehicleFile, signal: str) -> tuple[str, str]:
+    def _formers_in(self, case: Case, units: dict[str, Unit]) -> tuple[Former, ...]:
+        swept = {s.key.owner: units[s.key.owner] for s in case.settings if s.key.kind in ("model", "version")}
+        if (key := repr([End.of(name, swept) for name in swept])) not in self._formers:
+            self._formers[key] = tuple(self._find_formers(units, swept))
+        return self._formers[key]
+
+    def _find_formers(self, units: dict[str, Unit], swept: dict[str, Unit]) -> Iterator[Former]:
+        """A key that was written with the sweep, or after it, is meant for the sweep's models."""
+        by_writer: dict[int, dict[str, Unit]] = {}
+        for place, signals, old, then in self._inherited:
+            if (before := by_writer.get(id(old))) is None:
+                before = {name: Unit(each.model, version=each.version) for name, each in old.units.items()}
+                before = by_writer[id(old)] = before | (swept if old.sweep == self._file.sweep else {})
+            if [End.of(each, before) for each in then] != [End.of(each, units) for each in signals]:
+                yield Former(*place, tuple(End.of(each, before, self._unit_in(old, each)) for each in then))
+
+    def _unit_in(self, file: VehicleFile, signal: str) -> str | None:
         producer, _, column = signal.partition(".")
-        return signal, self._units_in(file, producer).get(column) or ""
+        return self._units_in(file, producer).get(column)
 
     def _units_in(self, file: VehicleFile, name: str) -> dict[str, str | None]:
         """Of the constants or of a table's columns, as a layer gives them without any sweep."""

@@ -167,6 +167,7 @@ def _layer(before: VehicleFile, document: dict[str, Any], keys: set[overlay.Key]
                 f"{new.cases}; add --set remove=sweep.range, or set that too"
             )
         _require_same_figure_units(before, layer)
+        _require_same_forms(before, layer)
     return layer
 
 
@@ -182,6 +183,21 @@ def _require_same_figure_units(before: VehicleFile, layer: Layer) -> None:
                     f"figures.{name}: its unit changes, but {key} = {quoted(level)} states none, and was "
                     f"written for the earlier one; give {key} again"
                 )
+
+
+def _require_same_forms(before: VehicleFile, layer: Layer) -> None:
+    """A plain limit is in its signal's own unit, and on an expression in SI units."""
+    for section in "checks", "figures":
+        rules: dict[str, Check | Figure] = getattr(layer.file, section)
+        for name, rule in rules.items():
+            if bool(getattr(before, section).get(name, rule).signal) == bool(rule.signal):
+                continue
+            for key, level in rule.levels():
+                if not (isinstance(level, str) or layer.gives((section, name, key))):
+                    raise Refused(
+                        f"{section}.{name}: changes between a signal and an expression, but {key} = "
+                        f"{quoted(level)} states no unit; give {key} again"
+                    )
 
 
 def _vehicle_file(document: dict[str, Any], path: Path) -> VehicleFile:

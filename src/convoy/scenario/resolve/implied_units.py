@@ -52,13 +52,13 @@ def passed_units(scenario: Scenario, couplings: Mapping[str, Coupling]) -> dict[
         or (each.output.unit and not (each.input.unit or each.wire.to_unit))
     }
     for key, first in scenario.passed_units.items():
-        _require_alike(
+        require_alike(
             key, found.get(key, first), first, "in the original; submit its file with a factor to suit"
         )
     return found
 
 
-def _require_alike(key: str, ends: Ends, first: Ends, where: str) -> None:
+def require_alike(key: str, ends: Ends, first: Ends, where: str) -> None:
     changed = [bool(a and b and a != b and connectors.differ(a, b)) for a, b in zip(ends, first, strict=True)]
     if changed == [True, False]:
         what = "has the same factor" if ends[1] else "declares no unit"
@@ -79,6 +79,14 @@ def _change_together(ends: Ends, first: Ends) -> bool:
             one, other = (connectors.between(*map(connectors.measure, pair)) for pair in pairs)
             return connectors.is_same([one], other or connectors.IDENTITY)
     return False
+
+
+def means_the_same(number: float, unit: str, other: str | None, is_difference: bool) -> bool:
+    """Whether a plain number does in both units. The other may be unknown."""
+    others = (other,) if other else ("K", "degC")
+    if not number and (is_difference or all(_keeps_zero(unit, each) for each in others)):
+        return True
+    return other is not None and (unit == other or not connectors.differ(unit, other))
 
 
 def _keeps_zero(unit: str, other: str) -> bool:
@@ -107,7 +115,7 @@ class ImpliedUnits:
             ends = plan.stated.passed_units.get(each.key)
             if ends and (ends[1] or each.term or each.conversion != connectors.IDENTITY):
                 use = each.key, each.conversion, each.source if ends[1] else builds[each.units[1]]
-                _require_alike(each.key, ends, self._passed.setdefault(use, ends), where)
+                require_alike(each.key, ends, self._passed.setdefault(use, ends), where)
 
     def require_limited_alike(self, plan: Plan) -> None:
         """A plain limit on an output suits only one unit, though another model may have another."""
@@ -122,11 +130,9 @@ class ImpliedUnits:
                     self._require_one_limit(f"{section}.{name}", rule, unit)
 
     def _require_one_limit(self, place: str, rule: Check | Figure, unit: str) -> None:
-        for key, level in (each for each in rule.levels() if not isinstance(each[1], str)):
+        for key, level in ((key, each) for key, each in rule.levels() if not isinstance(each, str)):
             first = self._limited.setdefault((place, rule.signal, key, level), unit)
-            if unit == first or (not level and (rule.minus or _keeps_zero(unit, first))):
-                continue
-            if connectors.differ(unit, first):
+            if unit != first and not means_the_same(level, unit, first, bool(rule.minus)):
                 raise Refused(
                     f"{place}: {key} = {quoted(level)} states no unit, but {rule.signal} is in "
                     f"{quoted(unit)} here and in {quoted(first)} elsewhere in the batch; give the limit with "

@@ -19,7 +19,15 @@ from convoy.scenario.model.definition import Scenario, Unit, at, placed
 from convoy.scenario.model.interface import FLOATS, Interface, Variable
 from convoy.scenario.model.plan import EDITION, Connection, Group, Heading, Inlet, Plan, Stated, Table
 from convoy.scenario.quantities.table_columns import headings_of, table_columns
-from convoy.scenario.resolve import checks, labels, renumbering, stop_conditions, timing, vehicle_units
+from convoy.scenario.resolve import (
+    checks,
+    formers,
+    labels,
+    renumbering,
+    stop_conditions,
+    timing,
+    vehicle_units,
+)
 from convoy.scenario.resolve.implied_units import ImpliedUnits, implied_by, passed_units
 from convoy.scenario.resolve.inputs import (
     enumerations,
@@ -30,7 +38,7 @@ from convoy.scenario.resolve.inputs import (
     shared_constants,
     wiring,
 )
-from convoy.scenario.resolve.inputs.assignment import Assigned, assign
+from convoy.scenario.resolve.inputs.assignment import Assigned, assign, require_unswept
 from convoy.scenario.resolve.inputs.catalogue import Catalogue, Entry
 from convoy.scenario.resolve.layout import bands
 from convoy.scenario.resolve.layout.cell_layout import Layout, Member
@@ -63,9 +71,9 @@ def resolve_all(
             if scenario.stored is None:  # a rerun repeats what was accepted
                 implied.require_one(implied_by(plans[-1], plans[-1].rules))
                 vehicle_units.require_fed(scenario, plans[-1], catalogue)
-                vehicle_units.require_like_former(scenario, plans[-1], catalogue)
                 implied.require_passed_alike(plans[-1])
                 implied.require_limited_alike(plans[-1])
+                formers.require_same_units(scenario, plans[-1], catalogue)
     return plans
 
 
@@ -135,6 +143,7 @@ def _resolve(
             )
             mentions.check_followers(scenario, name, entry)
             assigned[name] = assign(name, unit, entry, needs_units=scenario.stored is None)
+            require_unswept(name, unit, entry, scenario.overlaid)
         except Refused as error:
             raise placed(f"units.{name}", error) from None
         text_cells = catalogue.find(unit).text_cells

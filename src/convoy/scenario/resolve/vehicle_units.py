@@ -1,7 +1,5 @@
 """A sweep or a variant may give a constant or a column another unit only where that is converted."""
 
-from contextlib import suppress
-
 from convoy.errors import Refused
 from convoy.scenario.model import elements, measures
 from convoy.scenario.model.definition import CONSTANTS, Scenario
@@ -28,21 +26,6 @@ def require_fed(scenario: Scenario, plan: Plan, catalogue: Catalogue) -> None:
             _require_kept(plan, wire.source, f"reaches {wire.target} through the same factor or offset")
         elif not wire.to_unit and measured.isdisjoint((wire.target, elements.split(wire.target)[0])):
             _require_kept(plan, wire.source, f"reaches {wire.target} unconverted")
-
-
-def require_like_former(scenario: Scenario, plan: Plan, catalogue: Catalogue) -> None:
-    """That no factor has got a source in another unit. Only here are the units of outputs known."""
-    for key, (signal, own) in scenario.former_sources.items():
-        name, _, output = signal.partition(".")
-        if name in scenario.units:
-            with suppress(Refused):  # today's model may lack it
-                own = catalogue.find(scenario.units[name]).part(name, "output", output).variable.unit or ""
-        unit, _ = plan.stated.passed_units.get(key, ("", ""))
-        if own and unit and connectors.differ(unit, own):
-            raise Refused(
-                f"{key} gets {quoted(unit)} here, but its factor or offset was written for {signal}, in "
-                f"{quoted(own)}; give that again"
-            )
 
 
 def require_compared(plan: Plan, signal: str, other: str, variable: Variable) -> None:

@@ -60,6 +60,7 @@ class Job(Struct, frozen=True):
     branch: Branch | None = None
     save_steps: tuple[int, ...] = ()  # at which suppliers keep its state
     unasked_steps: tuple[int, ...] = ()  # those of them that serve only other runs of its batch
+    unheard: tuple[str, ...] = ()  # models whose builds are yet to be confirmed: see `current_builds`
 
     @property
     def is_one_of_many(self) -> bool:

@@ -111,6 +111,22 @@ def assign_number(name: str, unit: Unit, part: Part, *, needs_units: bool) -> Va
     return parameters.typed(unit.parameters[key], part.whole)
 
 
+def require_unswept(name: str, unit: Unit, entry: Entry, overlaid: Collection[str]) -> None:
+    """`--set` lies under a sweep. Whoever gave it may not know that the sweep sets it under another name."""
+    origins = unit.origins.items() if overlaid else ()
+    given = [(key, origin) for key, origin in origins if key in unit.parameters]
+    for key in (key for key, origin in given if not origin.swept and f"{name}.{key}" in overlaid):
+        part = entry.part(name, "parameter", key)
+        for heading in (heading for heading, origin in given if origin.swept):
+            other = entry.part(name, "parameter", entry.as_spelled(heading))
+            is_alias = other.whole.identity == part.whole.identity and other.whole.name != part.whole.name
+            if is_alias and part.at[: len(other.at)] == other.at[: len(part.at)]:
+                raise Refused(
+                    f"--set gives {quoted(key)}, which the sweep sets as {quoted(heading)}; use one name for "
+                    "it, or change the sweep"
+                )
+
+
 def _require_unit(unit: str, given: _Given) -> None:
     """A scenario's own plain number is in the model's unit. A sheet's may be in any."""
     variable = given.part.variable

@@ -3,17 +3,33 @@
 A host goes on offering the old build until it has noticed the new file and probed it, and for good if it
 refuses that file. A job that copies an FMU and submits at once would get the old build's results. So a host
 that offers each model is asked to look at its folder now, and runs on an outdated build say so.
+If its hosts are silent, each run's master asks again before that run begins.
 """
 
 import itertools
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from convoy.broker.base.tasks import Signal
 from convoy.broker.cluster.context import Cluster
+from convoy.scenario.resolve import build_remarks
+from convoy.wire.formats.records import Job
 from convoy.wire.messages.hosting import Look, Looked, Message
 
 _PATIENCE_S = 2.0  # a supplier that is silent must not keep a batch from being accepted
 _ASKED_HOSTS = 2  # for each model, as one may have died just now
+_START_PATIENCE_S = 30.0  # nor must a host whose folder hangs keep a run from beginning
+_AGAIN_S = 0.25
+
+
+class Sight(NamedTuple):
+    """The models whose builds were not confirmed."""
+
+    outdated: list[str]
+    unheard: list[str]  # their hosts were asked in vain
+    unhosted: list[str]
 
 
 class CurrentBuilds:
@@ -30,25 +46,46 @@ class CurrentBuilds:
             self._answers[answer.number][host] = answer
             self._answered.fire()
 
-    async def outdated(self, models: Iterable[str]) -> list[str]:
-        """Those whose build, as an unpinned unit would get it, is no longer their owner's file."""
-        found, asked, builds = list[str](), dict[str, list[str]](), dict[str, tuple[str, str]]()
-        for model in models:
+    async def look(self, builds: Mapping[str, str]) -> Sight:
+        """Whether these builds, by model, are still their owners' files."""
+        sight, asked = Sight([], [], []), dict[str, list[str]]()
+        for model, sha256 in builds.items():
             supplier, _, name = model.partition("/")
-            build = builds[model] = name, self._cluster.catalogue.current_build(model)
+            build = name, sha256
             hosts = [each for each in self._cluster.masters.hosts.serving(supplier) if build in each.models]
             current = [each for each in hosts if each.models[build].current]
-            if hosts and not current:
-                found.append(model)
+            if not current:
+                (sight.outdated if hosts else sight.unhosted).append(model)
             able = sorted((each for each in current if each.offer.looks), key=lambda each: each.round_trip_s)
             if able:
                 asked[model] = [each.name for each in able[:_ASKED_HOSTS]]
         answers = await self._ask(asked)
-        for model, (name, sha256) in builds.items():
-            files = (answers[host].builds for host in asked.get(model, ()) if host in answers)
-            if any(each.get(name) != sha256 for each in files):
-                found.append(model)
-        return found
+        for model, names in asked.items():
+            files = [answers[host].builds.get(model.partition("/")[2]) for host in names if host in answers]
+            if not files:
+                sight.unheard.append(model)
+            elif any(each != builds[model] for each in files):
+                sight.outdated.append(model)
+        return sight
+
+    async def settled(self, job: Job, is_wanted: Callable[[], bool]) -> Job | None:
+        """With no `unheard` models, and with a note on each that needs one. None once it is not wanted."""
+        tasks, notes = self._cluster.tasks, list(job.plan.stated.builds)
+        builds = {f"{supplier}/{unit.model}": unit.sha256 for supplier, unit in job.plan.unit_specs()}
+        left, until_s = {model: builds[model] for model in job.unheard}, tasks.now_s + _START_PATIENCE_S
+        while left and tasks.now_s < until_s:
+            sight = await self.look(left)
+            notes += (
+                build_remarks.replaced(model, builds[model], "as the run began") for model in sight.outdated
+            )
+            if left := {model: builds[model] for model in (*sight.unheard, *sight.unhosted)}:
+                await tasks.sleep(_AGAIN_S)
+            if not is_wanted():
+                return None
+        notes += (build_remarks.unconfirmed(*each) for each in left.items())
+        return replace(
+            job, unheard=(), plan=replace(job.plan, stated=replace(job.plan.stated, builds=(*notes,)))
+        )
 
     async def _ask(self, asked: dict[str, list[str]]) -> dict[str, Looked]:
         """Of these hosts, by model. Returns once one of each model's has answered."""
