@@ -233,6 +233,25 @@ def test_in_a_long_run_both_copies_of_a_group_take_their_steps_about_once_a_seco
     assert log.status().saved_step > 2.2 * before
 
 
+@pytest.mark.parametrize(("is_pure", "saves"), [(True, range(3, 5)), (False, range(10, 13))])
+def test_pure_runs_that_share_a_broker_save_ever_more_rarely_until_they_have_trouble(
+    is_pure, saves, monkeypatch
+):
+    monkeypatch.setattr(scouting, "_WINDOW_BYTES", 32 * 24)
+    monkeypatch.setattr(Host, "has_images", is_pure)
+    monkeypatch.setattr(Host, "is_pure", is_pure)
+    world = world_of([0.06] * 4)
+    log, _ = (world.submit(toys.ring(pair, 10**6)) for pair in (SUPPLIERS[:2], SUPPLIERS[2:]))
+
+    def saves_in(seconds):
+        return len({world.run(0.2) or log.status().saved_step for _ in range(5 * seconds)}) - 1
+
+    world.run(33)
+    assert saves_in(12) in saves
+    world.hosts["ash-1"].hang_up()
+    assert saves_in(5) >= 3
+
+
 def test_a_longer_route_shows_within_seconds_and_leaves_the_window_as_it_was(short_windows):
     world = world_of([0.008] * 4)
     log = world.submit(toys.ring(SUPPLIERS, 10**6))

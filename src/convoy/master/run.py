@@ -275,6 +275,8 @@ class Run:
                 calm_s = (clock.now_s - self._troubled_s) * is_pure
                 gap_s = clock.review_gap_s(self.is_lent, calm_s, is_open, self.job.batch_runs)
                 self._review_s = clock.now_s + gap_s
+                for loop in self._dataflow.loops.values():
+                    loop.real_steps.calm_gap_s = clock.calm_gap_s(calm_s, self.job.batch_runs)
 
     @property
     def is_lent(self) -> bool:
@@ -307,7 +309,7 @@ class Run:
                 for copy in self._rounds.useless_copies():
                     self._supervisor.pass_over(copy)
                 self._rounds.advance()
-            if reviews or self._saver.due:
+            if reviews or (self._saver.due and self.exact.ready_step > self._saver.written_step):
                 self._write(self._saver.due, has_reviewed=reviews)
         except Inconsistent as error:
             self._rewind(error)

@@ -42,10 +42,14 @@ class Clock:
         Its rows are saved one or two gaps late, so the longest are for runs that have long been `calm`.
         A review is work for each of its hosts too, so its whole batch counts, whichever brokers lead that.
         """
-        longest_s = min(max(_CALM_SHARE * calm_s, _LONG_LOAN_S), _LONGEST_LOAN_S)
-        loan_s = min(max(self.running, batch_runs) * _LOAN_S_A_RUN, longest_s) if is_lent else 0.0
-        gap_s = max(loan_s, _REVIEW_GAP_S if self.running >= _MANY_RUNS else 0.0)
+        calm_gap_s = self.calm_gap_s(calm_s, batch_runs)
+        loan_s = min(max(self.running, batch_runs) * _LOAN_S_A_RUN, max(calm_gap_s, _LONG_LOAN_S)) * is_lent
+        gap_s = max(loan_s, _REVIEW_GAP_S * (self.running >= _MANY_RUNS or calm_gap_s >= _LONG_LOAN_S))
         return min(gap_s, _OPEN_LOAN_S) if is_lent and is_open else gap_s
+
+    def calm_gap_s(self, calm_s: float, batch_runs: int) -> float:
+        """For how long a run may gather rows that it could save, to leave the CPU to other runs."""
+        return min(_CALM_SHARE * calm_s, _LONGEST_LOAN_S) if max(self.running, batch_runs) > 1 else 0.0
 
 
 @dataclass(slots=True, frozen=True)

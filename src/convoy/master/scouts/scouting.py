@@ -19,6 +19,7 @@ from convoy.master.scouts.diagnosis import Diagnosis
 from convoy.master.scouts.member import Member, slowest_timing, usual_answer_s
 from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.progress import Progress
+from convoy.master.scouts.real_steps import RealSteps
 from convoy.master.scouts.standings import Standings
 from convoy.master.scouts.thrift import TOO_DEAR, Thrift
 from convoy.master.scouts.tries import GUESS_S, PLAIN_EXCHANGE_S, UNPAID, WAITS, Try
@@ -30,8 +31,6 @@ from convoy.wire.messages.stepping import Guess, Scouted
 
 _WINDOW_BYTES = 16 << 20  # the most that a loop's rows may take over a window
 _FIRST_BYTES = 64 << 10  # the same at first, before anything is known of its links
-_FEED_S = 0.4  # real steps go with a guess this often, or alone a little later
-_RARE_FEED_S, _MANY_ROUNDS = 1.0, 300  # the same where cores are short, or after so many rounds
 _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for half a window of them
 _TRY_STEPS = 256  # the longest window of a loop that tries scouts for its batch
 _STUCK_S = 3.0
@@ -84,7 +83,7 @@ class Scouting:
         self._nudge = _NUDGE_WITH_RESOLUTIONS if rounded_share else _NUDGE
         self._news = self._starved = self._failed = False  # since the last round
         self._was_strong = False
-        self._feed_s = _FEED_S
+        self.real_steps = RealSteps()
         self._rounds, self._end_step, self._most_end = 0, 0, exact.plan.steps
         self._round_s, self._round_front = clock.now_s, stage.released  # of the last round
         self._extended_s = float("-inf")  # when its window's end last moved on
@@ -194,6 +193,7 @@ class Scouting:
             self._proof.extend()
             self._round(self._solver)
         ceiling = self._feeder.ceiling
+        self.real_steps.follow(self._front(), now_s)
         for member in self._all:
             self._feed(member, late or (crowded and now_s > member.fed_s + _CROWD_GAP_S), ceiling)
 
@@ -232,7 +232,7 @@ class Scouting:
         lag_s = self._clock.lag_s
         is_queued = lag_s > usual_s / 2 or any(member.waits_for_a_core for member in self._all)
         is_queued |= self.window.gap_s > 0  # it gives way, and so has rounds to spare
-        self._feed_s = _RARE_FEED_S if is_queued or self._rounds > _MANY_ROUNDS else _FEED_S
+        self.real_steps.note_round(self._rounds, is_queued)
         cadence = Cadence(
             solver, exact.sheet, steps, pace, usual_s, lag_s, self._is_weak, is_urgent, is_queued
         )
@@ -325,9 +325,10 @@ class Scouting:
             return  # its steps go with its next guess
         else:
             limit = min(marks.proven, ceiling)
-            due_s = member.fed_s + self._feed_s * (1 if member.asked else 1.5)
-            if now_s < due_s and 4 * (limit - sent) < ceiling - sent and limit < self._exact.end_step:
-                return
+            if 4 * (limit - sent) < ceiling - sent and limit < self._exact.end_step:
+                if not member.asked and now_s < self.real_steps.alone_s:
+                    return
+                limit = min(limit, self.real_steps.step)
         if sent < limit:
             member.fed_s = now_s
             self._feeder.feed(copy, limit)
