@@ -78,3 +78,17 @@ def test_silence_leaves_a_note_only_if_it_lasts(folders, answers, said):  # bug 
     cancelled, status = cluster.finish(runs)
     assert (cancelled.state, status.state) == ("cancelled", "finished")
     assert [note[:12] for note in status.notes if "build" in note] == said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5601: only silent hosts are asked again")
+def test_a_file_that_was_replaced_while_its_supplier_was_away_is_noticed_later(folders):
+    cluster = Cluster(hosts=1)
+    for host in cluster.hosts.values():
+        host.blocked.update(cluster.live())
+        host.hang_up()
+    cluster.run(5)
+    _, _, runs = submitted(cluster)
+    folders["ash-1"] = {}
+    for host in cluster.hosts.values():
+        host.blocked.clear()
+    assert all("not current" in " ".join(status.notes) for status in cluster.finish(runs))
