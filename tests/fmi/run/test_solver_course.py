@@ -25,6 +25,15 @@ def test_the_transient_of_a_jump_takes_few_evaluations(start, rate):
     assert calls[-1] < 25 * len(JUMPS)
 
 
+@pytest.mark.parametrize(
+    ("rate", "goal"), [(20.0, "sin(0.3 * t)"), (70.0, "sin(0.3 * t)"), (1000.0, "x[1] * x[1] * x[1]")]
+)
+def test_a_quick_state_that_follows_a_slow_goal_takes_long_substeps(start, rate, goal):
+    follows = f"dx[0] = p * ({goal} - x[0]), dx[1] = 0.3 * x[2], dx[2] = -0.3 * x[1];"
+    _, calls = run(start(p=rate, states=3, start="x[2] = 1;", slopes=follows), [0] * 200)
+    assert calls[-1] < 30 * 200
+
+
 def test_a_slow_model_spares_two_stages(start):
     warm = {"states": 1, "start": "x[0] = 300;", "slopes": "dx[0] = u + 1e-6 * (9e4 - x[0] * x[0]);"}
     _, calls = run(start(**warm), JUMPS)

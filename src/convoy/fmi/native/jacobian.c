@@ -232,6 +232,8 @@ bool jacobian_refresh(Solver *s, double h) {
     return !has_failed(s);
 }
 
+static bool is_stiff(const Solver *s, double h) { return !is_gentle(s, h) && h * s->at.strength > 0.5; }
+
 /* A growth from far below the tolerance passes any error test. It is right only if its course is. */
 static bool has_seedling(const Solver *s, double h) {
     bool any = false;
@@ -243,7 +245,7 @@ static bool has_seedling(const Solver *s, double h) {
 bool jacobian_is_stale(Solver *s, double h) {
     if (!s->at.entry_count) return s->state_count;
     bool is_due = s->at.level && s->at.evaluations >= s->at.probed_at + UNPROBED_EVALUATIONS + UNPROBED_REFRESHES * s->jacobian.colour_count;
-    if (is_gentle(s, h) && !is_due && !has_seedling(s, h)) return false;
+    if (!is_stiff(s, h) && !is_due && !has_seedling(s, h)) return false;
     s->at.probed_at = s->at.evaluations;
     EACH_STATE(i) aim(s, i, s->states[i], 0);
     const double *response = probe(s, s->at.time, s->states, s->slopes);
@@ -272,7 +274,7 @@ static bool is_held(const Solver *s, int i, double h, double defect) {
  * Gives the largest, in tolerances, or -1 if no probe was needed. A smaller defect is left to the next substep's probe. */
 double jacobian_doubt(Solver *s, double h, double end_time, const double *defects) {
     bool is_doubtful = false, is_any_held = false;
-    if (!is_gentle(s, h)) EACH_STATE(i) is_doubtful |= fabs(defects[i]) > s->tolerance * size_of(s, i), is_any_held |= is_held(s, i, h, defects[i]);
+    if (is_stiff(s, h)) EACH_STATE(i) is_doubtful |= fabs(defects[i]) > s->tolerance * size_of(s, i), is_any_held |= is_held(s, i, h, defects[i]);
     if (is_doubtful || is_any_held) EACH_STATE(i) aim(s, i, s->next_states[i], s->next_states[i] - s->states[i]);
     if (!is_doubtful) return -1;
     const double *response = probe(s, end_time, s->next_states, s->next_slopes);

@@ -90,11 +90,12 @@ static inline double smaller(double a, double b) { return a < b ? a : b; }
 static inline bool has_failed(const Solver *s) { return s->loop->failure.kind; }
 static inline bool may_lag(const Solver *s) { return s->unit->version == 2 && s->indicator_count; } /* see crossings.c */
 
-/* A substep that is so short solves no system: its method is an explicit one. */
-static inline bool is_gentle(const Solver *s, double h) { return h * s->at.strength <= 2.5; }
-
-/* One that is longer still would need too many terms; see course.c. */
-static inline bool has_course(const Solver *s, double h) { return h * s->at.strength <= 8; }
+/* Beyond the shortest substeps, a course and the explicit method suit only a model that is not very stiff, and that time does
+ * not drive. They would hold any other's substeps near its fastest time constant, where the stiff method takes far longer ones. */
+static inline bool has_course(const Solver *s, double h) {
+    return h * s->at.strength <= 1.0 / 16 || (s->unit->step * s->at.strength <= 8 && !s->at.depends_on_time);
+}
+static inline bool is_gentle(const Solver *s, double h) { return has_course(s, h) && h * s->at.strength <= 2.5; } /* so explicit */
 
 /* A state may be far smaller than its nominal, as some exporters give 1 for each. But it counts as at least a share of it. */
 static inline double size_above(const Solver *s, int i, double share) {
