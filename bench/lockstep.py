@@ -14,12 +14,12 @@ import argparse
 import json
 import os
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from statistics import mean, median, quantiles
+from statistics import linear_regression, mean, median, quantiles
 
 import psutil
 
@@ -40,6 +40,7 @@ from convoy.scenario.model.schedule import Schedule
 
 NIGHT_STEPS = 180_000
 _SETTLED_STEPS, _PATIENCE_S = 20, 600
+_LOOK_S = 1.3
 _UNSEEN_STEPS = 50  # more than status lags behind, at 20 to 80 ms. So pauses are overstated by up to 4 s
 
 
@@ -110,6 +111,18 @@ def statuses(fleet: Fleet, batch: str) -> tuple[float, list[dict]]:
     return time.monotonic(), runs
 
 
+def watch(fleet: Fleet, batch: str, window_s: float) -> dict[str, float]:
+    """Each run's saved steps a second, by least squares. Saves are seconds apart, so two looks would err."""
+    times_s, saved = [], defaultdict(list)
+    with Client(fleet.profile) as client:
+        while len(times_s) < 2 or times_s[-1] < times_s[0] + window_s:
+            time.sleep(min(_LOOK_S, window_s))
+            times_s.append(time.monotonic())
+            for run in client.status(batch, brief=True):
+                saved[run.name].append(run.saved_step or 0)
+    return {name: linear_regression(times_s, steps).slope for name, steps in saved.items()}
+
+
 def check(fleet: Fleet, run: dict) -> None:
     (file,) = (each for each in fleet.scenarios if each.stem == run["name"])
     saved = fleet.result(run)
@@ -133,18 +146,13 @@ def measure(fleet: Fleet, options: argparse.Namespace, limits: dict[str, float])
     pids = roles(fleet)
     own = {pid: f"{role} {pid}" for pid, role in pids.items() if role in ("agents", "brokers")}
     meters = partial(cpu_s, pids), partial(cpu_s, own), cores_s, partial(queued_s, pids)
-    then_s, before = statuses(fleet, batch)
     readings = [(meter(), time.monotonic()) for meter in meters]
-    time.sleep(options.window_s)
+    paces = watch(fleet, batch, options.window_s)
     rates = [
         Counter({name: each / (time.monotonic() - read_s) for name, each in (meter() - reading).items()})
         for meter, (reading, read_s) in zip(meters, readings, strict=True)
     ]
-    (used, by_process, spent, queued), (now_s, after) = rates, statuses(fleet, batch)
-    paces = {
-        b["name"]: (b["saved_step"] - a["saved_step"]) / (now_s - then_s)
-        for a, b in zip(before, after, strict=True)
-    }
+    (used, by_process, spent, queued), after = rates, statuses(fleet, batch)[1]
     steps = max(sum(paces.values()), 1e-9)  # a second
     shares = [pace / limits[name] for name, pace in paces.items()]
     print(f"{sum(paces.values()):.0f} steps a second on {used.total():.1f} cores")
@@ -205,8 +213,8 @@ def main() -> None:
     parser.add_argument("--brokers", type=int, default=3)
     parser.add_argument("--hosts", type=int, default=2, help="of each supplier")
     parser.add_argument("--scouts", action="store_true")
-    parser.add_argument("--settle-s", type=float, default=5)
-    parser.add_argument("--window-s", type=float, default=30)
+    parser.add_argument("--settle-s", type=float, default=50, help="saves grow rarer for so long")
+    parser.add_argument("--window-s", type=float, default=60)
     parser.add_argument("--checked", type=int, default=8, help="runs")
     parser.add_argument("--kill", nargs="+", default=[], metavar="NODE", help="in turn, after the window")
     add_program(parser)

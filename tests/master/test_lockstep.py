@@ -173,3 +173,56 @@ def test_a_busy_broker_sees_an_open_models_rows_often_enough_to_tell_an_outage(m
         world.run(0.1)
         silences_s += [world.now_s - slot.waits.heard_s for slot in run.roster.slots if run.is_lent]
     assert silences_s and max(silences_s) < 0.4
+
+
+def calm_in_a_large_batch(monkeypatch, steps=10**6):
+    """It has been calm for so long that its reviews are furthest apart."""
+    monkeypatch.setattr(Host, "has_images", True)
+    monkeypatch.setattr(Host, "is_pure", True)
+    world = world_of(round_trip_s=0.06)
+    log = world.submit(toys.ring(SUPPLIERS, steps), scouts=False, batch_runs=400)
+    world.run(60)
+    return world, log
+
+
+def test_a_calm_run_of_a_large_batch_is_seldom_recalled_and_yet_saves_each_review_at_once(monkeypatch):
+    (world, log), recalls, lags = calm_in_a_large_batch(monkeypatch), [], []
+    monkeypatch.setattr(Run, "_catch_up", lambda run, real=Run._catch_up: recalls.append(run) or real(run))
+    for _ in range(100):
+        world.run(0.2)
+        status = log.status()
+        lags.append(status.computed_step - status.saved_step)
+        assert not status.held_up
+    assert len(recalls) <= 5 and lags.count(0) > 75
+
+
+def test_rare_reviews_do_not_pass_for_breaks_in_the_forecast(monkeypatch):  # bug 5540
+    world, log = calm_in_a_large_batch(monkeypatch)
+    assert log.status().expected_steps_per_s == pytest.approx(log.status().computed_step / 58, rel=0.1)
+
+
+@pytest.mark.parametrize("role", ["working", "second"])
+def test_a_calm_run_does_not_wait_for_its_review_to_notice_a_lost_host(monkeypatch, role):
+    world, log = calm_in_a_large_batch(monkeypatch, 1500)
+    run = world.masters._runs[log.job.id]
+    world.until(lambda: run._review_s > world.now_s + 4)
+    world.hosts[getattr(run.roster.slots[0], role).host.name].kill()
+    world.run(2)
+    assert run._troubled_s > world.now_s - 0.5
+    world.until(lambda: log.status().state == "finished")
+    assert log.rows() == toys.lockstep(toys.ring(SUPPLIERS, 1500))
+
+
+def test_a_second_copy_that_differs_between_two_reviews_spoils_no_row(monkeypatch):
+    def send(host, broker, message, send=Host.send):
+        if type(message) is Outputs and message.brief and not lies:
+            lies.append(message := replace(message, rows=bytes(len(message.rows))))
+        send(host, broker, message)
+
+    (world, log), lies = calm_in_a_large_batch(monkeypatch, 1500), []
+    monkeypatch.setattr(Host, "send", send)
+    world.finish()
+    assert lies and (log.status().state, log.rows()) == (
+        "finished",
+        toys.lockstep(toys.ring(SUPPLIERS, 1500)),
+    )

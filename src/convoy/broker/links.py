@@ -55,7 +55,7 @@ _PARTY_REQUESTS_AT_ONCE = 64
 _PARTY_UNREAD_BYTES = 128 << 20
 _OVER_BUDGET = f"the open requests of these credentials would take over {PARTY_REQUEST_BYTES >> 20} MiB"
 
-_SMALL_BLOCK_BYTES = 4096
+_SMALL_BLOCK_BYTES = 8192
 INBOX_BYTES = 256 << 20  # of all hosts' messages
 _DECODED_BYTES = 256  # what a message takes beyond its bytes
 # Their lists can take many times their bytes once decoded, so they wait encoded.

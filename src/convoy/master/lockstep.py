@@ -115,6 +115,16 @@ class Lockstep:
             self.waiting.append((copy, message, now_s))
         return can_wait
 
+    def take_repeated(self) -> list[tuple[Copy, FromCopy, float]]:
+        """Of the messages that wait, the rows of pure second copies. Hearing those feeds no loop."""
+        others = {copy for copy, each, _ in self.waiting if type(each) is Outputs and not each.is_pure}
+        waiting, taken = list(self.waiting), list[tuple[Copy, FromCopy, float]]()
+        self.waiting.clear()
+        for each in waiting:
+            is_taken = type(each[1]) is Outputs and each[0] is each[0].slot.second and each[0] not in others
+            (taken if is_taken else self.waiting).append(each)
+        return taken
+
     def recall(self, now_s: float) -> None:
         """Stops the circuits. The rows that they took come first in `waiting`."""
         if not self.lent:

@@ -113,7 +113,7 @@ class Masters:
         for run in list(self._runs.values())[self._ticks % shifts :: shifts]:
             if not run.is_lent:
                 self._guard(run.job.id, run.tick)
-            elif run not in self._put_off:
+            elif run.needs_tick and run not in self._put_off:
                 self._put_off.add(run)
                 self.put_off(run)
 
@@ -185,6 +185,7 @@ class Masters:
             raise ValueError(f"{host} is a host of {known.supplier}, not of {supplier}")
         known.software, known.least_trip_s = software, math.inf
         known.session, known.linked, known.backlogged = known.session + 1, True, False
+        self.hosts.upsets += 1
         self.hosts.watch(supplier)
         self._around.send(host, self.hosts.pulses(supplier, now_s)(known))
 

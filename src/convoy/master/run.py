@@ -1,6 +1,7 @@
 """The master of one run: passes its hosts' messages to the part that they concern, and ends it."""
 
 from functools import partial
+from math import inf
 from itertools import chain
 
 import msgspec
@@ -59,6 +60,7 @@ from convoy.wire.messages.stepping import (
 
 _IDLE_S = 8.0  # a run that has saved nothing for so long, and lacks a host, is in no passing recovery
 _SEATS_KEPT_S = {False: seat_times.STALLED_AT_START_S, True: seat_times.STALLED_S}  # by whether it has begun
+_CONFIRM_S = 0.5  # after a review, second copies have usually answered it
 _DISAGREED = "a scout once disagreed with its real unit, so the loop was rebuilt and goes on without"
 
 
@@ -118,6 +120,8 @@ class Run:
         self._has_early_blocks = False  # see `Feeder.puts_aside`
         self._is_cancelled = False  # and waits only for the second computation of its drafts
         self._review_s = 0.0  # when its copies, and its loops in lockstep, are next looked at
+        self._confirm_s = inf  # when its second copies will have answered the last review
+        self._calm_upsets = -1  # `Hosts.upsets` at its last tick, if that had nothing to do
         self._troubled_s = around.clock.now_s  # when one of them last did not simply step
         self._in_nobodys_way_s = (
             around.clock.now_s
@@ -263,7 +267,7 @@ class Run:
         clock = self._around.clock
         if is_troubled := not self._supervisor.is_untroubled:
             self._troubled_s = clock.now_s
-        reviews = clock.now_s >= self._review_s or is_troubled
+        reviews, self._calm_upsets = clock.now_s >= self._review_s or is_troubled, -1
         if reviews or not self.is_lent:
             self._catch_up()
             if self._end_index is None and not self.opening:
@@ -275,8 +279,35 @@ class Run:
                 calm_s = (clock.now_s - self._troubled_s) * is_pure
                 gap_s = clock.review_gap_s(self.is_lent, calm_s, is_open, self.job.batch_runs)
                 self._review_s = clock.now_s + gap_s
+                self._confirm_s = clock.now_s + _CONFIRM_S if gap_s > 2 * _CONFIRM_S else inf
                 for loop in self._dataflow.loops.values():
                     loop.real_steps.calm_gap_s = clock.calm_gap_s(calm_s, self.job.batch_runs)
+        elif clock.now_s >= self._confirm_s:
+            self._confirm()
+        else:
+            self._calm_upsets = self._around.hosts.upsets
+
+    @property
+    def needs_tick(self) -> bool:
+        """While it `is_lent`."""
+        around = self._around
+        is_due = around.clock.now_s >= min(self._review_s, self._confirm_s)
+        return is_due or self._calm_upsets != around.hosts.upsets
+
+    def _confirm(self) -> None:
+        """Saves the rows that second copies have given since the review. That needs no recall."""
+        for copy, outputs, came_s in self._lockstep.take_repeated():
+            self.speaker = copy.host.name
+            self._hear(copy, outputs, came_s)
+        self.speaker = None
+        streams = [slot.second.stream for slot in self.roster.slots if slot.second]
+        is_owed = any(stream.done < stream.sent for stream in streams)
+        self._confirm_s = self._around.clock.now_s + _CONFIRM_S if is_owed else inf
+        try:
+            if not self.opening:
+                self._write(self._saver.due)
+        except Inconsistent as error:
+            self._rewind(error)
 
     @property
     def is_lent(self) -> bool:
@@ -291,7 +322,7 @@ class Run:
             return
         self._paused = any(not self._around.hosts.reachable(slot.marks.group.supplier) for slot in lacking)
         if not lacking:
-            self._forecast.tick()
+            self._forecast.tick(self._review_s)
         if self._has_early_blocks:
             for stage in self.exact.stages:
                 self._take_early_blocks(stage)
@@ -347,6 +378,7 @@ class Run:
 
     def renew_circuits(self) -> None:
         """Hears what its lent loops have done, and lends them again."""
+        self._calm_upsets = -1
         self._catch_up()
         self._lend()
 
@@ -478,6 +510,7 @@ class Run:
         return copy.role is Role.RETIRED
 
     def _note_difference(self, copy: Copy, error: Differs) -> None:
+        self._lockstep.recall(self._around.clock.now_s)
         self._blame.note_mishap(
             copy, mishaps.of_difference(copy, error.step, error.unit, error.row, error.in_warning)
         )
@@ -534,6 +567,7 @@ class Run:
             loop.recall()  # its guesses lie beyond the step that the stage goes back to
 
     def _rewind(self, error: Inconsistent) -> None:
+        self._lockstep.recall(self._around.clock.now_s)
         stage = error.stage
         if self._rounds and stage is self._rounds.stage:  # its accepted inputs may rest on a wrong row
             if not (sentence := self._rounds.note_contradiction(error.scouted)):

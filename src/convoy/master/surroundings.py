@@ -16,7 +16,7 @@ from convoy.wire.messages.hosting import Message
 _LINEUPS_BYTES = 4 << 20
 _MANY_RUNS, _REVIEW_GAP_S = 32, 0.5  # in lockstep, a review at each shift would cost more than the steps
 _LOAN_S_A_RUN = 0.05  # so 20 recalls a second, until that would delay saving
-_LONG_LOAN_S, _LONGEST_LOAN_S = 1.5, 3.0
+_LONG_LOAN_S, _LONGEST_LOAN_S = 1.5, 5.0
 _CALM_SHARE = 0.1
 _OPEN_LOAN_S = 0.2  # copies outside a circuit are fed at recalls, and an open one would notice longer waits
 
@@ -39,7 +39,7 @@ class Clock:
     def review_gap_s(self, is_lent: bool, calm_s: float, is_open: bool, batch_runs: int) -> float:
         """Between two reviews of a run whose copies all work. Each recalls its loops; see `lockstep`.
 
-        Its rows are saved one or two gaps late, so the longest are for runs that have long been `calm`.
+        Its rows are saved up to a gap late, so the longest are for runs that have long been `calm`.
         A review is work for each of its hosts too, so its whole batch counts, whichever brokers lead that.
         """
         calm_gap_s = self.calm_gap_s(calm_s, batch_runs)

@@ -7,7 +7,7 @@ from convoy.master._native import Circuit, Wave, route
 from convoy.wire.messages.hosting import Message
 from convoy.wire.messages.stepping import FromHost, Inputs
 
-_SPAN_S = 4.0  # longer than any loop stays lent, so each asks for its patience in every span
+_SPAN_S = 6.0  # longer than any loop stays lent, so each asks for its patience in every span
 
 _WAVE_RUNS = range(4, 48)  # fewer gain little by one, and with more, frames fill by themselves
 

@@ -222,8 +222,6 @@ class CopySupervisor:
 
     def tick(self) -> None:
         for slot in self._roster.slots:
-            for copy in filter(None, (slot.working, slot.second)) if slot.marks.group.exact_state else ():
-                self._feeder.tell_stored(copy)
             if slot.successor:
                 self._tend_successor(slot.successor)
             if self._needs_copy(slot):
@@ -233,6 +231,9 @@ class CopySupervisor:
                 self._record.drained_groups.append(slot.marks.index)
                 self._changed = True
         self._seconds.tick()
+        for slot in self._roster.slots:  # last, as any inputs tell the same
+            for copy in filter(None, (slot.working, slot.second)) if slot.marks.group.exact_state else ():
+                self._feeder.tell_stored(copy)
 
     def _tend(self, slot: Slot) -> None:
         copy, now_s = slot.working, self._clock.now_s

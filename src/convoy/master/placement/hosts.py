@@ -7,7 +7,7 @@ from random import Random
 
 from convoy.master.placement import packing
 from convoy.master.placement.home_hosts import HomeHosts
-from convoy.master.placement.host import JUST_NOW_S, REST_S, UNREACHABLE_S, Host
+from convoy.master.placement.host import JUST_NOW_S, REST_S, SUSPECT_S, UNREACHABLE_S, Host
 from convoy.scenario.model.plan import Group, Plan
 from convoy.wire.messages.hosting import Load, Offer, Offered, Pulse
 from convoy.wire.messages.status import HostStatus
@@ -40,6 +40,7 @@ class Hosts:
         self.random = Random(seed)
         self.heard = frozenset[str]()  # those that are reachable
         self.heard_elsewhere = frozenset[str]()  # by any other broker, while this one `is_meeting` hosts
+        self.upsets = 0  # how often one has become suspect, or has dialled again
         self.woken: list[str] = []  # suppliers whose hosts must get a Pulse at once
         self._watched_until_s: dict[str, float] = {}  # by supplier
         self._rested_s = 0.0  # its age when the other suppliers' hosts were last aged
@@ -170,6 +171,7 @@ class Hosts:
             if host.excused_s > 0:
                 host.excused_s -= elapsed_s
             else:
+                self.upsets += host.quiet_s < SUSPECT_S <= host.quiet_s + elapsed_s
                 host.quiet_s += elapsed_s
             if host.reachable:
                 host.met = True
