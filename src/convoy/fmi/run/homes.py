@@ -4,6 +4,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from pathlib import Path
 from typing import Protocol
 
@@ -162,7 +163,11 @@ class InRunner:
         for shared in (each for model in self._models for each in model.access.shared_paths):
             if namespaces.is_within(path, [shared, os.path.realpath(shared)]):
                 raise Uncontained(f"it looks into {shared}, which instances share")
-        return confinement.is_private(path, self._models[0])
+        return self._is_private(path)
+
+    @cached_property
+    def _is_private(self) -> Callable[[str], bool]:
+        return confinement.privacy(self._models[0])
 
     def count_loads(self) -> int:
         return self.runner.opened_files if self.runner else 0

@@ -92,12 +92,12 @@ def runnable_cpu_s(fd: int) -> float | None:
     return None
 
 
-def _task(signer: int) -> tuple[Path, list[Path]]:
+def _task(signer: int) -> tuple[str, list[str]]:
     """A process and its threads. A driver's thread stands alone, as the others work for other copies."""
-    process = Path(f"/proc/{signer}")
-    if b"\nTgid:\t%d\n" % signer in (process / "status").read_bytes():
-        return process, list((process / "task").iterdir())
-    return process / f"task/{signer}", [process / f"task/{signer}"]
+    process = f"/proc/{signer}"
+    if b"\nTgid:\t%d\n" % signer in _contents(f"{process}/status"):
+        return process, [f"{process}/task/{each}" for each in os.listdir(f"{process}/task")]
+    return f"{process}/task/{signer}", [f"{process}/task/{signer}"]
 
 
 def is_held_up(fd: int) -> bool:
@@ -116,7 +116,7 @@ def is_process_stopped(pid: int) -> bool:
 
 def _state(pid: int) -> bytes:
     with suppress(OSError):
-        return _stat(Path(f"/proc/{pid}"))[0]
+        return _stat(f"/proc/{pid}")[0]
     return b""
 
 
@@ -125,9 +125,18 @@ def _at_work(fd: int) -> set[int]:
     return {each for each in signed if each and os.path.exists(f"/proc/{each}")}
 
 
-def _stat(task: Path) -> list[bytes]:
+def _stat(task: str) -> list[bytes]:
     """The fields of proc_pid_stat(5), from the state on."""
-    return (task / "stat").read_bytes().rpartition(b")")[2].split()
+    return _contents(f"{task}/stat").rpartition(b")")[2].split()
+
+
+def _contents(path: str) -> bytes:
+    """Its first page. A busy host reads thousands a second, and `Path` would take most of that time."""
+    fd = os.open(path, os.O_RDONLY)
+    try:
+        return os.read(fd, 4096)
+    finally:
+        os.close(fd)
 
 
 def read_file(file: Path) -> Progress:

@@ -4,8 +4,9 @@ import json
 import os
 import re
 import sys
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 import convoy
@@ -115,13 +116,20 @@ def in_policy(name: str) -> str:
     return f"under [policy.{json.dumps(name, ensure_ascii=False)}] in host.toml"
 
 
-def is_private(path: str, model: Model) -> bool:
-    """Whether each instance has a file of its own at this real path, whatever the host has there."""
-    if not (namespaces.is_within(path, _COVERED) and is_confined(model)):
-        return False
-    in_sight = [*_spellings(model.access.shared_paths), *_left_in_sight(model)]
-    is_above = any(namespaces.is_within(each, [path]) for each in (*in_sight, *_COVERED))
-    return not (is_above or namespaces.is_within(path, in_sight))
+def privacy(model: Model) -> Callable[[str], bool]:
+    """Tells whether an instance has a file of its own at a real path, whatever the host has there.
+
+    As in `confine`, what stays in its sight is found once. A loader asks of dozens of paths.
+    """
+    in_sight = cache(lambda: [*_spellings(model.access.shared_paths), *_left_in_sight(model)])
+
+    def is_private(path: str) -> bool:
+        if not (namespaces.is_within(path, _COVERED) and is_confined(model)):
+            return False
+        is_above = any(namespaces.is_within(each, [path]) for each in (*in_sight(), *_COVERED))
+        return not (is_above or namespaces.is_within(path, in_sight()))
+
+    return is_private
 
 
 def _hosts_socket_files(shared: Collection[str]) -> list[str]:

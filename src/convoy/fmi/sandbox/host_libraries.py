@@ -125,7 +125,8 @@ def find(model: Model, machine: str, setting: str, conduct: Conduct | None) -> H
     linked, searched, lacks_one = _trace(model)
     conduct = conduct or Conduct({}, {})
     later = {path: each for path, each in conduct.libraries.items() if path not in linked}
-    the_hosts = (path for path in later if os.path.exists(path) and not confinement.is_private(path, model))
+    is_private = confinement.privacy(model)
+    the_hosts = (path for path in later if os.path.exists(path) and not is_private(path))
     watched = _watched({*linked.values(), *the_hosts}, searched)
     stamps = {path: _stamp(path) for path in sorted(watched)}
     secret = pristine.checksum(model.stock.archive)
