@@ -21,7 +21,7 @@ import xxhash
 
 from convoy.fmi.package import checksums, elf
 from convoy.fmi.package.model import Model, Stock
-from convoy.fmi.runner import bpf, continuity, script, variables
+from convoy.fmi.runner import bpf, continuity, first_use, script, variables
 from convoy.fmi.runner.calls import ALLOWED, ALLOWED_IF, Unwatchable
 from convoy.fmi.sandbox.isolate import HOME_TEMPLATE
 
@@ -113,7 +113,8 @@ def _libraries(folder: str, stock: Stock) -> Iterator[tuple[str, bytes]]:
 def may_use_cpuid(model: Model) -> bool:
     """Only then is that trapped, as the kernel sets and lifts the trap at each switch, for 3 to 35 µs."""
     try:
-        return _has_cpuid(model.folder, model.stock)
+        with first_use.in_turn():
+            return _has_cpuid(model.folder, model.stock)
     except (OSError, ValueError, struct.error):  # a file that is about to be mended
         return True
 

@@ -6,7 +6,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi.runner import channel, faults, guard, image, process, purity, script
+from convoy.fmi.runner import channel, faults, first_use, guard, image, process, purity, script
 from convoy.fmi.runner.own_folder import Checksums
 from convoy.fmi.runner.process import Runner
 
@@ -73,8 +73,11 @@ def start(folder: Path, is_watched: bool = False, traps_cpuid: bool = False) -> 
     if blank and (runner := blank.start(folder, traps_cpuid)):
         return runner
     if is_watched:
-        with suppress(ConvoyError, OSError), closing(process.start(folder, is_watched)) as first:
-            blank = _newest[is_watched] = _Blank(first, is_watched)
+        with first_use.in_turn(), suppress(ConvoyError, OSError):
+            if _newest.get(is_watched) is blank:
+                with closing(process.start(folder, is_watched)) as first:
+                    _newest[is_watched] = _Blank(first, is_watched)
+        blank = _newest.get(is_watched)
         return (blank and blank.start(folder, traps_cpuid)) or start(folder)
     runner = process.start(folder)
     with runner.ending_on_error(), suppress(image.NoImage, Refused, OSError):
