@@ -197,7 +197,7 @@ def test_a_calm_run_of_a_large_batch_is_seldom_recalled_and_yet_saves_each_revie
 
 
 def test_rare_reviews_do_not_pass_for_breaks_in_the_forecast(monkeypatch):  # bug 5540
-    world, log = calm_in_a_large_batch(monkeypatch)
+    _, log = calm_in_a_large_batch(monkeypatch)
     assert log.status().expected_steps_per_s == pytest.approx(log.status().computed_step / 58, rel=0.1)
 
 

@@ -1,8 +1,8 @@
 """The master of one run: passes its hosts' messages to the part that they concern, and ends it."""
 
 from functools import partial
-from math import inf
 from itertools import chain
+from math import inf
 
 import msgspec
 from msgspec.structs import replace

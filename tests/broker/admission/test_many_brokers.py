@@ -11,6 +11,7 @@ from sim.system.story import Story
 from support import counted, toys
 from support.front import SUPPLIERS, Cluster
 
+from convoy.broker.admission import admitter
 from convoy.broker.base.replica_placement import Placer
 from convoy.broker.base.topology import Topology
 from convoy.errors import Refused, Unavailable
@@ -153,3 +154,19 @@ def test_drawn_hosts_share_a_batch_and_leave_out_those_that_drain_or_are_full(
     assert all(2 <= copies[f"ash-{number}"] <= 6 for number in range(2, 19))
     assert {status.state for status in cluster.finish(runs)} == {"finished"}
     assert [cluster.rows(run) for run in runs] == [toys.lockstep(scenario) for scenario in scenarios]
+
+
+def test_a_broker_that_answers_slowly_does_not_shrink_the_queue_of_admitted_runs(monkeypatch):  # bug 5541
+    async def late(cluster, held, question, answer=admitter.answer):
+        await cluster.tasks.sleep(0.9 * (cluster.name == "b3"))
+        return await answer(cluster, held, question)
+
+    monkeypatch.setattr(admitter, "answer", late)
+    monkeypatch.setattr(admitter, "QUEUE_RUNS", 4)
+    for limit in "_LEAST_AT_ONCE", "_MOST_AT_ONCE":
+        monkeypatch.setattr(f"convoy.broker.submit.submission.{limit}", 0)
+    cluster = counted.Cluster(3, 4)
+    cluster.run(3)
+    cluster.submit([replace(toys.ring(SUPPLIERS, 3), name=f"case {n}") for n in range(1000)])
+    cluster.run(12)
+    assert cluster.count(12, with_lines=False)["runs"] > 100, "the least queue gives about 36"

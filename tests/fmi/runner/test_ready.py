@@ -3,6 +3,8 @@
 import os
 import re
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -66,3 +68,16 @@ def test_they_share_the_code_that_they_have_edited(model, contained, fresh_start
         r" r-xp .*?Anonymous: +(\d+)", Path(f"/proc/{group.pid}/smaps").read_text(), re.DOTALL
     )
     assert set(mappings) == {"0"}
+
+
+def test_threads_that_start_together_make_one_blank_for_all(tmp_path, fresh_starts, monkeypatch):
+    def start(number):
+        (folder := tmp_path / str(number)).mkdir()
+        together.wait()
+        ready.start(folder, is_watched=True).close()
+
+    monkeypatch.setattr("convoy.fmi.runner.first_use._PATIENCE_S", 300)
+    together = threading.Barrier(6)
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(start, range(6)))
+    assert sum(given[1:] == (True,) for given in fresh_starts) <= 1

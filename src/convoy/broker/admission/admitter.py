@@ -31,6 +31,9 @@ PERIOD_S = 0.1
 QUEUE_RUNS = 32  # for each broker: those of a batch that may be admitted, and have yet to get their places
 # That is at first. Then it is as many as start in this time, from a quarter of that to three times it.
 _QUEUE_S, _LEAST_QUEUE, _MOST_QUEUE = 2.0, 0.25, 3.0
+_START_ROUNDS = (
+    3  # from admitting a run until it is seen to have started. What they wait is added to that time
+)
 _ANSWER_S = 1.0
 _GLANCES = 1800  # runs times brokers, in one round. Masters tell of ends unasked, so this finds what was lost
 _ENDS_S = 2.0  # ends alone are worth an entry only so often
@@ -140,7 +143,9 @@ class Admitter:
             self._ended |= sight.ended
         claims, now_s = self._claims(sights), cluster.tasks.now_s
         self._shares.note(claims, now_s - self._reviewed_s)
-        self._queue *= exp((self._reviewed_s - now_s) / (2 * _QUEUE_S))
+        round_s = now_s - self._reviewed_s
+        queue_s = _QUEUE_S + _START_ROUNDS * min(max(round_s - PERIOD_S, 0.0), 2 * _ANSWER_S)
+        self._queue *= exp(-round_s / (2 * queue_s))
         self._reviewed_s = now_s
         with suppress(Refused, Unavailable):  # the rest wait for disks or brokers
             self._admit(claims, moves)
