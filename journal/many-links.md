@@ -9,3 +9,7 @@ One machine shows the same: 100 runs on 6 brokers and 42 hosts take 6.1 ms. Fram
 
 Only the first 512 runs of a batch are dealt to hosts, and only for 60 s. Any other went to the emptiest host, so each broker had a few runs on every link.
 Now each broker has a share of each supplier's hosts, by name and cores, and starts its runs there unless the hosts' reports show them much fuller.
+
+## Reviews
+
+A calm run is recalled every 5 s, and its second copies' answers are heard and saved half a second later, with no recall.

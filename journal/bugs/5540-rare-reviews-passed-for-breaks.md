@@ -6,6 +6,6 @@
 
 **Cause.** The forecast leaves out any time beyond 2 s after its next look was due, as that means a stall. Such a run is looked at only every 3 s.
 
-**Fix.** A look is late only from the time for which its review was planned. It costs nothing.
+**Fix.** The planned gap between two reviews is not late. It costs nothing.
 
 **Test.** `test_rare_reviews_do_not_pass_for_breaks_in_the_forecast`.

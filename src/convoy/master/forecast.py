@@ -85,15 +85,15 @@ class Forecast:
             and self._exact.stored_step < _STARTING_SHARE * self._exact.end_step
         )
 
-    def tick(self, planned_s: float = 0.0) -> None:
+    def tick(self, gap_s: float = 0.0) -> None:
         """Not while the run is stalled or queued, so that this time does not count.
 
-        A rest until `planned_s` is no such break.
+        The `gap_s` between its reviews is no such break.
         """
         exact, now_s = self._exact, self._clock.now_s
         if now_s < self._due_s:
             return
-        latest_s = max(self._due_s, planned_s) + _LATE_S
+        latest_s = max(self._due_s, self._looked_s + gap_s) + _LATE_S
         elapsed_s, self._looked_s = min(now_s, latest_s) - self._looked_s, now_s
         step = self._rounds.accepted_step if self._rounds else exact.ready_step  # the saved step jumps
         self._trend.extend(elapsed_s, max(step, 0))

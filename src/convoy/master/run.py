@@ -120,6 +120,7 @@ class Run:
         self._has_early_blocks = False  # see `Feeder.puts_aside`
         self._is_cancelled = False  # and waits only for the second computation of its drafts
         self._review_s = 0.0  # when its copies, and its loops in lockstep, are next looked at
+        self._gap_s = 0.0  # from the last time until then
         self._confirm_s = inf  # when its second copies will have answered the last review
         self._calm_upsets = -1  # `Hosts.upsets` at its last tick, if that had nothing to do
         self._troubled_s = around.clock.now_s  # when one of them last did not simply step
@@ -277,9 +278,9 @@ class Run:
                 is_open = any(slot.working and slot.working.apart_s for slot in self.roster.slots)
                 is_pure = not any(slot.is_impure for slot in self.roster.slots)
                 calm_s = (clock.now_s - self._troubled_s) * is_pure
-                gap_s = clock.review_gap_s(self.is_lent, calm_s, is_open, self.job.batch_runs)
-                self._review_s = clock.now_s + gap_s
-                self._confirm_s = clock.now_s + _CONFIRM_S if gap_s > 2 * _CONFIRM_S else inf
+                self._gap_s = clock.review_gap_s(self.is_lent, calm_s, is_open, self.job.batch_runs)
+                self._review_s = clock.now_s + self._gap_s
+                self._confirm_s = clock.now_s + _CONFIRM_S if self._gap_s > 2 * _CONFIRM_S else inf
                 for loop in self._dataflow.loops.values():
                     loop.real_steps.calm_gap_s = clock.calm_gap_s(calm_s, self.job.batch_runs)
         elif clock.now_s >= self._confirm_s:
@@ -322,7 +323,7 @@ class Run:
             return
         self._paused = any(not self._around.hosts.reachable(slot.marks.group.supplier) for slot in lacking)
         if not lacking:
-            self._forecast.tick(self._review_s)
+            self._forecast.tick(self._gap_s)
         if self._has_early_blocks:
             for stage in self.exact.stages:
                 self._take_early_blocks(stage)

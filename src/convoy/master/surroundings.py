@@ -18,6 +18,7 @@ _MANY_RUNS, _REVIEW_GAP_S = 32, 0.5  # in lockstep, a review at each shift would
 _LOAN_S_A_RUN = 0.05  # so 20 recalls a second, until that would delay saving
 _LONG_LOAN_S, _LONGEST_LOAN_S = 1.5, 5.0
 _CALM_SHARE = 0.1
+_LONGEST_CALM_S = 3.0  # outside a loan, rows are saved up to two gaps late
 _OPEN_LOAN_S = 0.2  # copies outside a circuit are fed at recalls, and an open one would notice longer waits
 
 
@@ -43,13 +44,14 @@ class Clock:
         A review is work for each of its hosts too, so its whole batch counts, whichever brokers lead that.
         """
         calm_gap_s = self.calm_gap_s(calm_s, batch_runs)
-        loan_s = min(max(self.running, batch_runs) * _LOAN_S_A_RUN, max(calm_gap_s, _LONG_LOAN_S)) * is_lent
+        longest_s = min(max(_CALM_SHARE * calm_s, _LONG_LOAN_S), _LONGEST_LOAN_S)
+        loan_s = min(max(self.running, batch_runs) * _LOAN_S_A_RUN, longest_s) * is_lent
         gap_s = max(loan_s, _REVIEW_GAP_S * (self.running >= _MANY_RUNS or calm_gap_s >= _LONG_LOAN_S))
         return min(gap_s, _OPEN_LOAN_S) if is_lent and is_open else gap_s
 
     def calm_gap_s(self, calm_s: float, batch_runs: int) -> float:
         """For how long a run may gather rows that it could save, to leave the CPU to other runs."""
-        return min(_CALM_SHARE * calm_s, _LONGEST_LOAN_S) if max(self.running, batch_runs) > 1 else 0.0
+        return min(_CALM_SHARE * calm_s, _LONGEST_CALM_S) if max(self.running, batch_runs) > 1 else 0.0
 
 
 @dataclass(slots=True, frozen=True)
