@@ -6,7 +6,7 @@
 In lockstep at 20 to 80 ms it takes 13 steps a second at best. Only a copy that had been idle for 10 s gave any of its place back.
 
 **Fix.** Copies that have stepped for 10 s count together as 1.5 times the CPU that the host measures, but at least an eighth of their places, and never more than those.
-A copy in a long call counts whole, as its CPU is not yet measured. Memory, seats, disks and the rule of enough copies bind as before.
+A copy in a long call counts whole, as its CPU is not yet measured, and so do all while work waits 10 ms for a core. Memory, seats, disks and the rule of enough copies bind as before.
 
 **Cost.** If such runs later speed up, the host is overcommitted until some end. That costs time only.
 

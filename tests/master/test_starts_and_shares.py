@@ -98,16 +98,22 @@ def test_a_colleague_starts_at_once_on_full_hosts_and_the_same_person_queues():
     ]  # fmt: skip
 
 
-@pytest.mark.parametrize(("cost_s", "least", "most"), [(5e-4, 50, 80), (0.1, 1, 19)])
-def test_slow_runs_leave_the_rest_of_their_places_to_others_if_cpu_is_free(cost_s, least, most):  # bug 4900
+@pytest.mark.parametrize(
+    ("cost_s", "lag_s", "least", "most"), [(5e-4, 0, 50, 80), (0.1, 0, 1, 19), (5e-4, 0.012, 1, 19)]
+)
+def test_slow_runs_leave_the_rest_of_their_places_to_others_if_cpu_is_free(
+    monkeypatch, cost_s, lag_s, least, most
+):  # bug 4900
     """19 places fill the core. A run takes a few steps a second, and no place counts as under an eighth."""
     world, scenario = Loaded(hosts=1, round_trip_s=0.5), toys.ring(["ash", "elm"], 10**6)
     (host,) = world.ash
+    note_answer = host.agent.meter.note_answer
+    monkeypatch.setattr(host.agent.meter, "note_answer", lambda s, cpu_s: note_answer(s + lag_s, cpu_s))
     for masters in world.masters.by_name.values():
         known = masters.hosts[host.name]
         known.models = {key: replace(each, step_cost_s=5e-4) for key, each in known.models.items()}
     for number in range(100):
         world.costs_s[f"run{number}"] = cost_s
-        world.submit(scenario, scouts=False)
+        world.submit(scenario, scouts=False, batch_runs=4000)
     world.run(60)
     assert least <= len({each.place.run for each in host.agent.copies.values()}) <= most

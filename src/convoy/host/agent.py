@@ -287,7 +287,7 @@ class Agent(Hosting):
         self._stuck = dict(islice(stuck, MOST_STUCK))
         take_due([hosted.snapshotting for hosted in self.copies.values()], replays, self.config, now_s)
         self._review_due |= self.places.note_idle([t.place for t in self.copies.values() if t.is_idle(now_s)])
-        steady = [hosted.place for hosted in self.copies.values() if hosted.is_steady(now_s)]
+        steady = [each.place for each in self.copies.values() if each.is_steady(now_s)] * self.meter.has_room
         self.places.note_steady(steady, self.meter.wanted_cores)
 
     def _report(self, broker: str) -> None:

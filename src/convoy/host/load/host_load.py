@@ -34,6 +34,13 @@ class Meter:
         """Whether more work would only queue for the CPU."""
         return self.lag_s > _SHORT_LAG_S or self.wanted_cores > 2 * cores
 
+    @property
+    def has_room(self) -> bool:
+        """Whether it is far from that. Its figures miss some CPU, and copies of several accounts would
+        have to take turns, which costs more still.
+        """
+        return self.lag_s < _SHORT_LAG_S / 2
+
     def note_answer(self, taken_s: float, cpu_s: float, passed: int = 0) -> None:
         """Of one exchange, or of so many that have `passed` through a mailbox."""
         self._answers += passed or 1
