@@ -1,4 +1,4 @@
-# 5448: A timeout trips in both copies behind a coupled loop (open)
+# 5448: A timeout trips in both copies behind a coupled loop (fixed)
 
 **Found** by a tester of the last fixes.
 
@@ -6,6 +6,9 @@
 
 **Cause.** That of 5447. The replacement copy is placed just as the next span arrives.
 
-**Fix.** None yet. See 5447.
+**Fix.** That of 5447 was not enough. From the third span on, the gaps passed for [the run's own pace](4400-both-copies-waited-before-the-same-step.md), so a timeout that only a later, slower span tripped got 199 wrong rows saved. In a coupled run, no gap is now its own pace.
+So a model that notices the wait has its rows taken back, or fails its run before the first wrong row.
 
-**Test.** `test_a_copy_that_is_held_there_has_shared_the_wait`, which is expected to fail. It shows the cause, and not a whole run.
+**Cost.** While spans take over a second, an open unit's second copy keeps replaying from step 0: for a quarter of the time at most, and once after the last step. In the test's ten spans, its unit started about twice as often. Contained units pay nothing.
+
+**Test.** `test_nor_if_it_waits_for_each_span_of_a_coupled_loop`.

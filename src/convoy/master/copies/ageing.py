@@ -74,17 +74,20 @@ class Waits:
 
     def note_takeover(self, step: int, now_s: float) -> None:
         """Nobody knows for how long the run has stood still."""
-        self._waits.append((now_s + 2 * _WAIT_S, step))
+        self._waits.append((now_s, step))
 
     def allow_restore(self, snapshot_step: int, agreed_step: int) -> bool:
         """Whether a model would act on the restore, or on all these waits, in rows that show it."""
         return snapshot_step + _NEAR_STEPS <= agreed_step or snapshot_step > self.last_step + _NEAR_STEPS
 
     def were_shared(self, other: "Waits", since_s: float, last_step: int) -> bool:
-        """Whether a copy that began then has waited about where these rows did, before the last step."""
+        """Whether a copy that began then has waited about where these rows did, before the last step.
+
+        One that began soon after a wait is still held there, until the rows that ended it have aged.
+        """
         return any(
             abs(step - others) <= _NEAR_STEPS
             for ended_s, step in self._waits
-            if step < last_step and ended_s > since_s + _WAIT_S
+            if step < last_step and ended_s + FURTHER_APART_S > since_s
             for _, others in other._waits
         )

@@ -122,7 +122,8 @@ class Feeder:
             exact.take(marks, count, rows, outputs.digest)
             self._warnings.take(marks.index, outputs)
             slot.ageing.note(marks.real, self._clock.now_s)
-            slot.waits.note(first - 1, outputs.cpu_s, came_s, has_own_pace=True)
+            # In a coupled run the steps come fast, with a wait before each span. That is no pace.
+            slot.waits.note(first - 1, outputs.cpu_s, came_s, has_own_pace=not exact.bands)
         else:
             if copy.apart_s:  # for every block, or a long replay would pass for a wait
                 copy.waits.note(first - 1, outputs.cpu_s, came_s)
