@@ -1,4 +1,4 @@
-# 5369: An opening after another unit's failure changes rows (open)
+# 5369: An opening after another unit's failure changes rows (fixed)
 
 **Found** by the tester of the fixes to clocks. 0.7.0 has it too.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `Blame._open` defers an opening only if the plan has a stop, though a failure also ends a run.
 
-**Fix.** None yet. It should count both, without bringing about 5368.
+**Fix.** Every opening is deferred, in any run, as a failure is.
 
-**Test.** `test_an_opening_after_another_units_failure_changes_no_row`, which is expected to fail.
+**Not taken.** Deleting `withholds_rows` too. Rows before the opening would then always be saved on the run's clock, and every run whose rows follow the clock would fail (bug 5368). Its 10 s decide only whether such a run finishes or fails.
+
+**Cost.** An opening before the first saved step begins the whole run again, and not just its group. A later one waits until the earlier rows are saved.
+
+**Test.** `test_an_opening_after_another_units_failure_changes_no_row` and `test_turning_open_after_a_failure_does_not_count`.

@@ -9,12 +9,13 @@ from collections import defaultdict
 import pytest
 from master.test_stops import stopping
 from msgspec.structs import replace
-from support import toys
+from support import rings, toys
 from support.stepping import Host, Worker, World
 
 from convoy.fmi.runner.calls import Uncontained, Unwatchable
 from convoy.fmi.sandbox import trouble
 from convoy.host.owner.config import Policy
+from convoy.scenario.model.definition import Unit, Wire
 from convoy.scenario.model.rules import Check
 from convoy.scenario.resolve import dates
 
@@ -216,6 +217,61 @@ def test_a_stop_that_never_fires_saves_no_row_on_a_clock_that_is_lost(monkeypatc
     assert on_the_hosts_clock != toys.lockstep(shape)
     night = Night(monkeypatch, opens, never, deed_step, wrong_step=1, seats=seats)
     assert night.end() == ("finished", on_the_hosts_clock)
+
+
+def failing_at(step, shape):
+    unit = shape.units["u0"]
+    units = shape.units | {"u0": replace(unit, parameters=unit.parameters | {"error_at": step})}
+    return replace(shape, units=units)
+
+
+@pytest.mark.parametrize("shape", [RING, CHAIN], ids=["loop", "chain"])
+@pytest.mark.parametrize("seats", [None, 1])
+@pytest.mark.parametrize("later", [1, 20])
+def test_turning_open_after_a_failure_does_not_count(monkeypatch, shape, seats, later):  # bug 5369
+    scenario = failing_at(150, shape)
+    night = Night(monkeypatch, opens, scenario, deed_step=150 + later, wrong_step=1, seats=seats)
+    assert night.end() == ("failed", toys.lockstep(shape)[:150])
+
+
+@pytest.mark.parametrize("shape", [RING, CHAIN], ids=["loop", "chain"])
+@pytest.mark.parametrize("seats", [None, 1])
+@pytest.mark.parametrize("fault", ["restarts", "worker", "takeover"])
+@pytest.mark.parametrize("deed_step", [3, DEED])
+def test_turning_open_in_a_run_with_no_stop_survives_a_fault(monkeypatch, shape, seats, fault, deed_step):
+    met = []
+
+    def opens_and_tells(group):
+        met.append(True)
+        opens(group)
+
+    night = Night(monkeypatch, opens_and_tells, shape, deed_step, wrong_step=0, seats=seats)
+    night.world.until(lambda: met)
+    getattr(night, fault)()
+    assert night.end() == ("finished", toys.lockstep(shape))
+    assert len(night.times_s[STEPS]) >= 2
+
+
+@pytest.mark.parametrize("unit", ["u1", "meter"])
+@pytest.mark.parametrize("deed_step", [2, rings.SPAN + 1, 450, STEPS])
+def test_turning_open_changes_no_span_of_a_coupled_run(unit, deed_step):
+    in_runners = set()
+
+    class Opener(toys.ToyGroup):
+        def advance(self, inputs, count, budget_s, what="step"):
+            if what == "step" and self.spec.units[0].name == unit and self.step + count >= deed_step:
+                before, self.step = self.step, deed_step - 1
+                in_runners.add(self.has_images)
+                opens(self)
+                self.step = before
+            return super().advance(inputs, count, budget_s, what)
+
+    ring = rings.ring(STEPS, SUPPLIERS)
+    units, wire = ring.units | {"meter": Unit("cedar/toy", {})}, Wire("u0.y", "meter.p")
+    scenario = replace(ring, units=units, connections=(*ring.connections, wire))
+    plain, world = rings.world_of(), rings.world_of(Opener)
+    assert rings.finished(world, world.submit(scenario)) == rings.finished(plain, plain.submit(scenario))
+    assert in_runners == {True, False}
 
 
 def test_a_hosts_limit_after_a_stop_does_not_count(monkeypatch):

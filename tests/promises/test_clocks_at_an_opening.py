@@ -15,8 +15,7 @@ def opening_at(step):
     return "m", f"parameters.gain = {step}"
 
 
-@pytest.mark.xfail(strict=False, reason="bug 5369: only a stop defers an opening")
-def test_an_opening_after_another_units_failure_changes_no_row(lab):
+def test_an_opening_after_another_units_failure_changes_no_row(lab):  # bug 5369
     lab.fmu("m", [Y, GAIN], step=HOURS, **TIMED)
     lab.fmu("frail", [U, Y], supplier="t", step="if (m->s.k == 300) return 3;")
     lab.up()
@@ -28,11 +27,20 @@ def test_an_opening_after_another_units_failure_changes_no_row(lab):
     assert lab.read("out.csv")["a.y"][-1] == 2
 
 
-@pytest.mark.xfail(strict=False, reason="bug 5370: hosts open a build in its group, the reference everywhere")
-def test_another_unit_of_the_same_model_has_the_references_rows(lab):
-    lab.fmu("m", [Y, GAIN], step=HOURS, **TIMED)
-    columns = lab.run({"a": "m", "b": opening_at(50)}, step=60, stop=24_000)
-    assert columns["a.y"][-1] == lab.reference("--once")["a.y"][-1]
+def test_another_unit_of_the_same_model_has_the_references_rows(lab):  # bug 5370
+    lab.fmu("m", [U, Y, GAIN], step=HOURS, **TIMED)
+    lab.up()
+    for wires in [], [("a.y", "b.u"), ("b.y", "a.u")]:
+        run = lab.submit(lab.scenario("run", {"a": "m", "b": opening_at(50)}, wires, 60, 24_000))
+        assert lab.columns(run)["a.y"][-1] == lab.reference("--once")["a.y"][-1] == 3
+
+
+def test_the_reference_joins_no_rows_from_two_clocks(lab):  # bug 5580
+    lab.fmu("m", [Y, GAIN], step=f"R[2] = time(0) < 1.6e9; {OPENS}", **TIMED)
+    scenario = lab.scenario("run", {"a": opening_at(5)})
+    options = "--models", "models", "--date", "2020-02-29", "--once"
+    done = lab.convoy("reference", scenario, *options, "-o", "out.csv")
+    assert done.returncode == 1 and "turned out open" in done.stderr
 
 
 @pytest.mark.parametrize(

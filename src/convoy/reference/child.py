@@ -17,14 +17,14 @@ from convoy.scenario.semantics.init_search import Search
 
 ORDER_FILE, ERROR_FILE, PROGRESS_FOLDER = "order", "error", "progress"
 SEARCH_FILE, STOP_FILE, WARNINGS_FILE = "search", "stop", "warnings"
-AGAIN_FILE = "again"  # the scenario must begin again in new processes. It lists the builds that are open
+AGAIN_FILE = "again"  # the scenario must begin again in new processes. It lists the units that are open
 DIFFERING_FILE = "differing"  # with an error: the build that gave other rows in a runner than outside one
 
 
 def _compute(scratch: Path) -> None:
     pipe = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
-    plan, models, search, open_builds, differing_builds, last_counted_step, hang_s = msgspec.msgpack.decode(
+    plan, models, search, open_units, differing_builds, last_counted_step, hang_s = msgspec.msgpack.decode(
         (scratch / ORDER_FILE).read_bytes(),
         type=tuple[Plan, dict[str, Model], Search, set[str], set[str], int, float],
     )
@@ -38,7 +38,7 @@ def _compute(scratch: Path) -> None:
     from convoy.reference.second_computation import second_computation
 
     def begin_again() -> None:
-        (scratch / AGAIN_FILE).write_bytes(msgspec.msgpack.encode(open_builds))
+        (scratch / AGAIN_FILE).write_bytes(msgspec.msgpack.encode(open_units))
         sys.exit()
 
     def note_attempt(state: object) -> None:
@@ -49,8 +49,8 @@ def _compute(scratch: Path) -> None:
 
     attempts, has_stepped, given_bytes = Attempts(plan, search, note_attempt), False, 0
     attempts.last_counted_step, attempts.hang_timeout_s = last_counted_step, hang_s
-    make = preferring_runners(processes.alone, open_builds, differing_builds)
-    make_pilot = preferring_runners(open_pilot, open_builds, differing_builds)
+    make = preferring_runners(processes.alone, open_units, differing_builds)
+    make_pilot = preferring_runners(open_pilot, open_units, differing_builds)
     with pipe, second_computation(make) as second:
         try:
             for rows in run(
@@ -75,7 +75,7 @@ def _compute(scratch: Path) -> None:
                 given_bytes += pipe.write(rows)
                 pipe.flush()
         except TurnedOutOpen as found:
-            open_builds.update(found.args)
+            open_units.update(found.args)
             begin_again()
         except ConvoyError as error:
             (scratch / ERROR_FILE).write_text(str(error), errors="backslashreplace")

@@ -33,14 +33,14 @@ _UNFIT = Uncontained, Died
 
 
 class TurnedOutOpen(Exception):
-    """The scenario must begin again. Its argument is the SHA-256 of the model."""
+    """The scenario must begin again. Its argument is the unit's name."""
 
 
 class InRunner:
     """Stands for the group of one unit."""
 
-    def __init__(self, group: Group, build: str) -> None:
-        self._group, self._build = group, build
+    def __init__(self, group: Group, unit: str) -> None:
+        self._group, self._unit = group, unit
 
     def __getattr__(self, name: str) -> Any:
         found = getattr(self._group, name)
@@ -51,7 +51,7 @@ class InRunner:
             try:
                 return method(*arguments)
             except _UNFIT:
-                raise TurnedOutOpen(self._build) from None
+                raise TurnedOutOpen(self._unit) from None
             except OSError as error:
                 raise ConvoyError(f"this machine failed a call of a model: {error}") from error
 
@@ -80,28 +80,25 @@ def hosts_would_contain(model: Model) -> bool:
     return verdict.repeatable and verdict.images_problem is None
 
 
-def preferring_runners(make_open: Make, open_builds: set[str], differing_builds: set[str]) -> Make:
-    """Both sets have SHA-256s: of the models that are known to be open, and of those that differ in a runner.
-
-    The first gets those that are found.
-    """
+def preferring_runners(make_open: Make, open_units: set[str], differing_builds: set[str]) -> Make:
+    """`open_units` gets each that is found. `differing_builds` have given other rows in a runner."""
 
     def make(
         spec: GroupSpec, models: list[Model], folder: Path, fd: int, care: Care, index: int
     ) -> Group | Remote:
-        model = models[0]
-        if _needs_runner(model, model.sha256 in differing_builds) and model.sha256 not in open_builds:
+        model, name = models[0], spec.units[0].name
+        if _needs_runner(model, model.sha256 in differing_builds) and name not in open_units:
             try:
                 group = contained.ContainedGroup(spec, models, folder, fd, care, index)
-                return cast(Group, InRunner(group, model.sha256))
+                return cast(Group, InRunner(group, name))
             except _UNFIT:
                 progress.leave_call(fd)
             except OSError as error:
                 print(
-                    f"note: {spec.units[0].name} has this machine's clock, as it got no runner: {error}",
+                    f"note: {name} has this machine's clock, as it got no runner: {error}",
                     file=sys.stderr,
                 )
-            open_builds.add(model.sha256)
+            open_units.add(name)
         return make_open(spec, models, folder, fd, care, index)
 
     return make

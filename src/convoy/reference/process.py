@@ -13,6 +13,7 @@ import threading
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
+from zlib import crc32
 
 import msgspec
 
@@ -35,6 +36,7 @@ from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.init_search import Search, Symptom
 from convoy.scenario.semantics.stop_watch import Stop
+from convoy.text import listed
 from convoy.wire.messages.status import Warnings
 
 _READ_BYTES = 1 << 20
@@ -52,8 +54,8 @@ class _Stopped(Exception):
 class _Again(Exception):
     """New processes are needed, whose models are initialised so."""
 
-    def __init__(self, search: Search, open_builds: set[str], differing_builds: set[str]) -> None:
-        self.search, self.open_builds, self.differing_builds = search, open_builds, differing_builds
+    def __init__(self, search: Search, open_units: set[str], differing_builds: set[str]) -> None:
+        self.search, self.open_units, self.differing_builds = search, open_units, differing_builds
 
 
 class Counted:
@@ -91,15 +93,36 @@ def blocks(
 ) -> Iterator[tuple[int, int, bytes]]:
     """All the plan's rows, as `client.result.Blocks`. `models` is keyed by SHA-256."""
     how, given, row_bytes = _Again(Search(), set(), set()), 0, plan.row_cells * CELL_BYTES
+    given_sum = 0
     while True:
+        own_sum = 0  # of this attempt's rows, as far as those are given
         try:
             for step, count, rows in _attempt(plan, models, hang_timeout_s, how, counted or Counted(0)):
-                if step + count > given:  # an earlier attempt may have got further
-                    yield given, step + count - given, rows[(given - step) * row_bytes :]
+                known_bytes = (given - step) * row_bytes  # an earlier attempt may have got further
+                own_sum = crc32(rows[:known_bytes], own_sum)
+                if step + count >= given and own_sum != given_sum:
+                    raise _unlike(plan, how)
+                if step + count > given:
+                    own_sum = given_sum = crc32(rows[known_bytes:], own_sum)
+                    yield given, step + count - given, rows[known_bytes:]
                     given = step + count
             return
         except _Again as again:
             how = again
+        except _Stopped:
+            if own_sum != given_sum:
+                raise _unlike(plan, how) from None
+            raise
+
+
+def _unlike(plan: Plan, how: _Again) -> ConvoyError:
+    """For a scenario that began again, and did not repeat the rows that it had given."""
+    if not how.open_units:
+        return ConvoyError(f"{plan.name}: it had to begin again, and gave other rows than at first")
+    return ConvoyError(
+        f"{plan.name}: {listed(sorted(how.open_units))} turned out open, and the earlier rows were others on "
+        "this machine's clock than on the run's. A model whose rows follow its clock must stay contained"
+    )
 
 
 def _attempt(
@@ -111,7 +134,7 @@ def _attempt(
             plan,
             models,
             how.search,
-            how.open_builds,
+            how.open_units,
             how.differing_builds,
             counted.last_step,
             hang_timeout_s,
@@ -147,12 +170,12 @@ def _attempt(
                 child.wait()
                 child_programs.bury(Path(scratch))
         if (again := Path(scratch, AGAIN_FILE)).exists():
-            open_builds = msgspec.msgpack.decode(again.read_bytes(), type=set[str])
-            raise _Again(_last_attempt(scratch), open_builds, how.differing_builds)
+            open_units = msgspec.msgpack.decode(again.read_bytes(), type=set[str])
+            raise _Again(_last_attempt(scratch), open_units, how.differing_builds)
         if (differing := Path(scratch, DIFFERING_FILE)).exists():
             build = differing.read_text()
             if build not in how.differing_builds and hosts_would_contain(models[build]):
-                raise _Again(_last_attempt(scratch), how.open_builds, how.differing_builds | {build})
+                raise _Again(_last_attempt(scratch), how.open_units, how.differing_builds | {build})
         if (error := Path(scratch, ERROR_FILE)).exists():
             raise ConvoyError(f"{plan.name}: {error.read_text()}")
         if (stop := Path(scratch, STOP_FILE)).exists():
@@ -168,7 +191,7 @@ def _attempt(
                 if not call.step and search.is_worth_repeating(
                     plan, Symptom(plan.units[call.unit_index], kind, "reading")
                 ):
-                    raise _Again(search, how.open_builds, how.differing_builds)
+                    raise _Again(search, how.open_units, how.differing_builds)
                 raise ConvoyError(f"{plan.name}: {plan.units[call.unit_index]} {deed} at step {call.step}")
             raise ConvoyError(f"{plan.name}: a model {deed} at step {step} or later")
         counted.read(plan, scratch)

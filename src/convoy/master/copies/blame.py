@@ -52,7 +52,7 @@ class Blame:
         self._other_cause = failure.other_cause(job)
         self._reports: dict[Failure, Mishap] = {}  # the failures that another copy has yet to confirm
         self._elders: dict[tuple[Slot, int], set[str]] = {}  # the other copies at a step's first failure
-        self._openings: dict[Failure, tuple[Copy, int]] = {}  # and the unit; a stop may yet come before them
+        self._openings: dict[Failure, tuple[Copy, int]] = {}  # and the unit; the run may end before them
         self._opened_s = 0.0  # when the last of those came
         self._rewinds: Counter[Stage] = Counter()
         for each in differences.condemning():
@@ -140,7 +140,7 @@ class Blame:
     def _open(self, copy: Copy, mishap: Mishap) -> None:
         """The run first ends before that step, as for a failure, since the unit's clock is at stake."""
         slot, plan = copy.slot, self._exact.plan
-        if plan.endings and copy.role is Role.WORKING and slot.marks.real < mishap.step <= plan.steps:
+        if copy.role is Role.WORKING and slot.marks.real < mishap.step <= plan.steps:
             self._exact.fail(opening := Failure(mishap.step, slot.marks.index, ""))
             self._openings[opening], self._opened_s = (copy, mishap.unit), self._clock.now_s
         else:
@@ -150,7 +150,7 @@ class Blame:
     def withholds_rows(self) -> bool:
         """A run that has saved no step saves none on a clock that a unit may be about to lose.
 
-        Raises Outvoted once it has lost it, as no stop has come first.
+        Raises Outvoted once it has lost it, as no stop or failure has come first.
         """
         if not self._openings or self._written_step() > 0:
             return False

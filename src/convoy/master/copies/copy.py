@@ -207,10 +207,12 @@ class Slot:
         self.clocks = self.clocks | {name: clocks[name] for name in self.marks.units if name in clocks}
 
     def note_open(self, copy: Copy, unit: int) -> None:
-        """So is every unit of its build. If it is unknown, or was to have no runner, then all are."""
+        """If that unit is unknown, or was to have no runner, then all are open."""
         units = self.marks.group.spec.units
         if 0 <= unit < len(units) and copy.clocks.get(units[unit].name) is not False:
-            units = tuple(each for each in units if each.sha256 == units[unit].sha256)
+            units = (units[unit],)
+        if any(self.clocks.get(each.name) is not False for each in units):
+            self.history.losses = self.history.futile = 0  # it is progress, and other units may follow
         self.note_clocks({each.name: False for each in units})
 
     def trusts_twin_on(self, host: Host, step: int) -> bool:

@@ -47,7 +47,7 @@ class Action(Enum):
     RETRY = auto()  # shun it, and show the reason while the run waits
     REPLAY = auto()  # drop it for a copy from step 0, which judges the snapshot; an image gets a second try
     FROM_0 = auto()  # drop it for a copy from step 0, and blame nothing
-    OPEN = auto()  # drop it, and give that unit no more runners, unless a stop comes before that step
+    OPEN = auto()  # drop it, and give that unit no more runners, unless the run ends before that step
     VOTE = auto()  # drop it for a copy of a new line, which decides who was right
     REWIND = auto()  # forget the rows that have not left the stage, and rebuild its working copies
     FAIL = auto()  # fail the run at that step, if another copy fails there too
