@@ -1,4 +1,4 @@
-# 5330: A faulty host that probes first passes for a platform (open)
+# 5330: A faulty host that probes first passes for a platform (fixed)
 
 **Found** by a tester of the core.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A probe's rows are part of its platform, and `broker/directory/catalogue.py` keeps the first version current while any host offers it. No other host has that platform, so both copies go to the faulty one.
 
-**Fix.** None yet. A host whose probe differs from the others' only in its rows should be in dispute with them.
+**Fix.** Among hosts whose platforms differ only in their probes' rows, new runs go to the rows that most have given. Bug 5581 is what that leaves.
 
-**Test.** `test_so_is_one_that_probes_first_and_errs_there`, which is expected to fail.
+**Cost.** Where sound hosts differ in a way that only a probe sees, new runs move to the other kind once it is the larger.
+
+**Test.** `test_so_is_one_that_probes_first_and_errs_there`.

@@ -15,9 +15,9 @@ def start_faulty_host(cluster, **differences):
     cluster.run(5)
 
 
-def start_sound_hosts(cluster):
-    for name in "cedar-2", "cedar-3":
-        cluster.start_host(name, toys.interface("cedar"))
+def start_sound_hosts(cluster, names=("cedar-2", "cedar-3"), **differences):
+    for name in names:
+        cluster.start_host(name, replace(toys.interface("cedar"), **differences))
     cluster.run(15)
 
 
@@ -32,10 +32,24 @@ def test_one_whose_probe_shows_nothing_is_outvoted():
     assert not finishes_wrongly(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5330: its rows pass for a platform")
-def test_so_is_one_that_probes_first_and_errs_there():
-    start_faulty_host(cluster := Cluster(), platform="with other rows in its probe")
-    start_sound_hosts(cluster)
+def test_so_is_one_that_probes_first_and_errs_there():  # bug 5330
+    start_faulty_host(cluster := Cluster(), platform="x86_64/1@names:wrong")
+    start_sound_hosts(cluster, platform="x86_64/1@names:right")
+    assert not finishes_wrongly(cluster)
+
+
+def test_the_first_platform_stays_if_it_differs_in_more_than_its_rows():
+    (cluster := Cluster()).start_host("cedar-1", replace(toys.interface("cedar"), platform="old/1@names:a"))
+    cluster.run(5)
+    start_sound_hosts(cluster, platform="new/1@names:b")
+    (status,) = cluster.finish(cluster.submit([SCENARIO]))
+    assert status.units["u1"].host == "cedar-1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5581: one against one is no dispute")
+def test_one_that_errs_in_its_probe_finishes_no_run_beside_one_sound_host():
+    start_faulty_host(cluster := Cluster(), platform="x86_64/1@names:wrong")
+    start_sound_hosts(cluster, ["cedar-2"], platform="x86_64/1@names:right")
     assert not finishes_wrongly(cluster)
 
 

@@ -197,7 +197,8 @@ class Catalogue:
 
         The known current version stays so while any host calls it current, so that hosts that disagree
         (in the middle of a roll-out, or on two platforms) do not make it flap. If all those hosts
-        are draining, it yields to the same build on a host that would take a run.
+        are draining, it yields to the same build on a host that would take a run. It also yields
+        once it is outvoted, so that a faulty host gains nothing by probing first.
         """
         known = self._recorded(model)
         votes, offered = self._current.get(model), self._offered.get(model, Counter())
@@ -207,12 +208,21 @@ class Catalogue:
             votes = Counter({v: n for v, n in votes.items() if not self._is_held_back(model, v)}) or votes
         if not votes:
             return self._known.get(model, ())
-        current = known[0] if known and known[0] in votes else max(votes, key=lambda v: (votes[v], v))
+        sound = [v for v in votes if len(votes) == 1 or not self._is_outvoted(v, votes)]
+        current = known[0] if known and known[0] in sound else max(sound, key=lambda v: (votes[v], v))
         if votes[current] == self._drained[current]:
             serving = {v: count - self._drained[v] for v, count in votes.items() if count > self._drained[v]}
             alike = [version for version in serving if self._build(version) == self._build(current)]
             current = max(alike, key=lambda v: (serving[v], v), default=current)
         return (current, *sorted({*offered, *self._returning(model)} - {current}))
+
+    def _is_outvoted(self, version: Version, votes: Counter[Version]) -> bool:
+        """Whether more hosts of its kind agree on other rows in their probes."""
+        own, hosts = self._decoded(version), Counter[str]()
+        for each, count in votes.items():
+            hosts[self._decoded(each).platform] += count * (self._build(each) == own.sha256)
+        rivals = (count for platform, count in hosts.items() if platforms.dispute(platform, own.platform))
+        return max(rivals, default=0) > hosts[own.platform]
 
     def current_build(self, model: str) -> str:
         """Its hash, or "" for a model that is unknown."""

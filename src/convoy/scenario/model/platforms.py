@@ -16,3 +16,8 @@ def agree(one: str, other: str) -> bool:
     if seen and other_seen:
         return one == other and (seen == other_seen or seen.partition(":")[0] != other_seen.partition(":")[0])
     return one == other or one.startswith(f"{other}/") or other.startswith(f"{one}/")
+
+
+def dispute(one: str, other: str) -> bool:
+    """Whether only their probes' rows tell them apart. Then a host may have computed wrongly."""
+    return one.partition("@")[0] == other.partition("@")[0] and not agree(one, other)
