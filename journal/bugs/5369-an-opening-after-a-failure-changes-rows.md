@@ -10,6 +10,8 @@
 
 **Not taken.** Deleting `withholds_rows` too. Rows before the opening would then always be saved on the run's clock, and every run whose rows follow the clock would fail (bug 5368). Its 10 s decide only whether such a run finishes or fails.
 
-**Cost.** An opening before the first saved step begins the whole run again, and not just its group. A later one waits until the earlier rows are saved.
+**Cost.** An opening before the first stored step begins the whole run again, and not just its group. A later one waits until all groups have come so far, and until those rows are saved, unless all are drafts.
+
+**A wrong first version** also took back drafts. A slow run with one seat then lost all its work at each opening, which seed 7000004 of `sim.system` showed.
 
 **Test.** `test_an_opening_after_another_units_failure_changes_no_row` and `test_turning_open_after_a_failure_does_not_count`.

@@ -150,7 +150,8 @@ class Blame:
     def withholds_rows(self) -> bool:
         """A run that has saved no step saves none on a clock that a unit may be about to lose.
 
-        Raises Outvoted once it has lost it, as no stop or failure has come first.
+        Raises Outvoted once it has lost it, as no stop or failure has come first. But drafts may be
+        hours of work, so those are taken back only if a replay on the new clock contradicts them.
         """
         if not self._openings or self._written_step() > 0:
             return False
@@ -160,8 +161,17 @@ class Blame:
             return False
         if ready_step < exact.end_step:
             return self._clock.now_s - self._opened_s < _WITHHELD_S
+        if exact.stored_step > 0:
+            self._replay_open(ending)
+            return True
         self._roster.slots[ending.group].note_open(*self._openings[ending])
         raise Outvoted
+
+    def _replay_open(self, opening: Failure) -> None:
+        slot = self._roster.slots[opening.group]
+        slot.note_open(*self._openings.pop(opening))
+        self._exact.retract(opening)
+        self._supervisor.replay(slot, witnesses=lambda copy: False)
 
     def _doubt_snapshot(self, copy: Copy, mishap: Mishap) -> None:
         slot, history = copy.slot, copy.slot.history
@@ -237,10 +247,8 @@ class Blame:
     def doubts(self, outcome: Failure) -> bool:
         """Has another copy try the step, unless one has. Only now, as a stop might have made it moot."""
         mishap, slot = self._reports.pop(outcome, None), self._roster.slots[outcome.group]
-        if opening := self._openings.pop(outcome, None):
-            slot.note_open(*opening)
-            self._exact.retract(outcome)
-            self._supervisor.replay(slot, witnesses=lambda copy: False)
+        if outcome in self._openings:
+            self._replay_open(outcome)
             return True
         if mishap is None or losses.strike(slot, mishap, mishap.step):
             return False
