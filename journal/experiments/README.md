@@ -9,6 +9,7 @@ first lines say. The journal's pages cite some by that old place, as `bench/NAME
 | [broker-path](../broker-path.md) | [broker_batching.py](broker_batching.py), [changes-in-vectors.patch](changes-in-vectors.patch) |
 | [client-failover](../client-failover.md) | [client.py](client.py) |
 | [convoys](../convoys.md) | [where_time_goes.py](where_time_goes.py), [runner-scheduling.patch](runner-scheduling.patch), [waves-by-first-answer.patch](waves-by-first-answer.patch) |
+| [cost-of-a-round](../cost-of-a-round.md) | [crowded_loop.py](crowded_loop.py), [rewind_strips.patch](rewind_strips.patch) |
 | [cpu-and-bytes](../cpu-and-bytes.md) | [heavy_groups_rest.patch](heavy_groups_rest.patch) |
 | [csv-reading](../csv-reading.md) | [csv_decoding.py](csv_decoding.py) |
 | [dashboard](../dashboard.md) | [dashboard.py](dashboard.py) |

@@ -14,11 +14,13 @@ def rounds_at_rest(cpu_s, queue_s=0.0, lag_s=0.0, first_change=500, is_weak=Fals
     member = SimpleNamespace(
         asked=0,
         idle_rounds=0,
+        strength=more.pop("strength", 0.0),
         lately=Lately(held_s=cpu_s + queue_s, cpu_s=cpu_s),
         is_costly=cpu_s > ROUND_S / 2,
         is_prompt=lambda usual_s: cpu_s + queue_s < usual_s / 4,
         has_answered=lambda solver, sheet, last_step: last_step < first_change,
     )
+    more["quiet"] = [member] * more.pop("is_quiet", False)
     cadence = Cadence(None, None, range(101, 1101), 40.0, ROUND_S, lag_s, is_weak, is_urgent, **more)
     return next(rounds for rounds in range(100) if not cadence.rests(member))
 
@@ -45,3 +47,11 @@ def test_where_cores_set_a_loops_pace_only_the_group_that_holds_up_the_proof_goe
 
 def test_in_a_weak_loop_a_group_skips_one_round_unless_the_proof_will_soon_need_it():
     assert [rounds_at_rest(0.005, is_weak=True, first_change=step) for step in (170, 200)] == [0, 1]
+
+
+def test_where_cpu_is_short_a_quiet_group_of_no_strong_cycle_lets_the_proof_wait_for_it():
+    quiet = {"is_quiet": True, "first_change": 101}
+    assert [rounds_at_rest(0.005, is_queued=True, depth=depth, **quiet) for depth in (9, 30, 45)] == [0, 2, 4]
+    assert rounds_at_rest(0.005, depth=45, **quiet) == 0
+    assert rounds_at_rest(0.005, is_queued=True, depth=45, strength=0.5, **quiet) == 0
+    assert rounds_at_rest(0.005, is_queued=True, depth=45, is_urgent=True, **quiet) == 0

@@ -356,3 +356,15 @@ def test_a_new_master_goes_on_with_the_old_window(short_windows, monkeypatch):
     world.fail_over()
     world.run(1.2)
     assert window_of(log) > 0.7 * before > 100
+
+
+@pytest.mark.parametrize(("is_rounded", "times"), [(False, 1.5), (True, 1.0)])
+def test_a_window_is_deeper_by_the_share_of_groups_that_rest_unless_it_is_rounded(is_rounded, times):
+    def steps(rested):
+        window, answer = Window(10_000, 10_000, 1.0, None, is_rounded), Timing(TRIP_S, 0.001, 0.001)
+        window.tick(0, 10**6, TRIP_S, 1e-6)
+        for _ in range(400):
+            window.note_round(Round(40, TRIP_S, 500, answer, answer, rested=rested))
+        return window.steps
+
+    assert steps(0.5) == pytest.approx(times * steps(0.0), rel=0.01)

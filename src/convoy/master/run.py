@@ -416,11 +416,11 @@ class Run:
             self._follow(opening)
             return
         self._guard(copy, message, came_s)
-        if copy.role is Role.WORKING:
+        if self._has_early_blocks and copy.role is Role.WORKING:
             self._take_early_blocks(copy.slot.marks.stage)
 
     def _take_early_blocks(self, stage: Stage) -> None:
-        for marks in stage.groups if self._has_early_blocks else ():
+        for marks in stage.groups:
             while (copy := self.roster.slots[marks.index].second) and (early := copy.stream.early):
                 if self._end_index is not None or early[0].first_step + early[0].count - 1 > marks.checked:
                     break
@@ -429,7 +429,9 @@ class Run:
     def _guard(self, copy: Copy, message: FromCopy, came_s: float, is_due: bool = False) -> None:
         """Takes a message, and does what that may demand of the whole run."""
         try:
-            if type(message) is not Outputs:
+            if type(message) is Scouted:
+                self._take_scouted(copy, message)
+            elif type(message) is not Outputs:
                 self._take_other(copy, message)
             elif copy.stream.attached and message.turn == copy.stream.turn:
                 if not is_due and self._feeder.puts_aside(copy, message):
@@ -541,15 +543,19 @@ class Run:
         self._dataflow.advance(stage)
         self._write_if_awaited(slot)
 
+    def _take_scouted(self, copy: Copy, scouted: Scouted) -> None:
+        if copy.role is not Role.WORKING:
+            return
+        marks = copy.slot.marks
+        if self._rounds:
+            self._rounds.take(marks, scouted)
+        elif scouted.turn == copy.stream.turn and (loop := self._dataflow.loops.get(marks.stage)):
+            loop.take(marks, scouted)
+            self._dataflow.advance(marks.stage)
+
     def _take_other(self, copy: Copy, message: FromCopy) -> None:
-        marks, stream = copy.slot.marks, copy.stream
-        loop = self._dataflow.loops.get(marks.stage)
+        stream = copy.stream
         match message:
-            case Scouted() if self._rounds and copy.role is Role.WORKING:
-                self._rounds.take(marks, message)
-            case Scouted() if loop and copy.role is Role.WORKING and message.turn == stream.turn:
-                loop.take(marks, message)
-                self._dataflow.advance(marks.stage)
             case Attached() if any(map(set(message.grants).isdisjoint, copy.slot.needs or ())):
                 self._blame.note_mishap(copy, mishaps.WITHDRAWN)
             case Attached() if message.turn == stream.turn and not stream.attached:

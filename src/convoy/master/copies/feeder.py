@@ -23,7 +23,7 @@ _PAST_BLOCKS = 4  # ...so many times as much
 _BLOCK_BYTES = 256 << 10
 _FLIGHT_BYTES = 8 << 20  # sent to one copy and not yet answered
 _BULK_FLIGHT_BYTES = 1 << 20  # of inputs alone, as only fingerprints come back
-_TELL_S, _STALLED_TELL_S = 0.5, 2.5  # if it has all its inputs; otherwise
+_TELL_S, _STALLED_TELL_S = 0.5, 4.0  # if it has all its inputs; otherwise, and longer than a calm run's gap
 _BULK_STEPS = 4096  # a copy that is further behind than this waits behind other traffic
 
 

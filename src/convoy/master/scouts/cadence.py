@@ -1,5 +1,6 @@
 """Which groups sit a round out, because their next pass over the window will be of more use a round later."""
 
+from collections.abc import Container
 from typing import NamedTuple
 
 from convoy.master._native import Solver
@@ -13,6 +14,9 @@ _REST_SHARE, _QUEUE_REST_SHARE, _MOST_REST_ROUNDS = 0.1, 0.5, 4
 _NEAR_ROUNDS = 2.0
 # So does any whose CPU is dear, as it or its broker waits for a core for this share of a round.
 _DEAR_SHARE, _DEAR_NEAR_ROUNDS = 0.25, 1.0
+# If such a group is also quiet, and in no cycle of this strength, it goes over a row about so many times.
+# The proof then waits for it, but the others' guesses go on settling meanwhile.
+_QUIET_STRENGTH, _QUIET_PASSES = 0.1, 9
 
 
 class Cadence(NamedTuple):
@@ -27,6 +31,8 @@ class Cadence(NamedTuple):
     is_weak: bool  # the loop has never had a strong cycle
     is_urgent: bool  # its run needs pace more than the others need its CPU
     is_queued: bool = False  # cores set its pace, so only a group that holds up the proof goes twice running
+    quiet: Container[Member] = ()  # see `Diagnosis`
+    depth: float = 0.0  # the window, in rounds' worth of steps
 
     def rests(self, member: Member) -> bool:
         """Call this once a round."""
@@ -40,7 +46,11 @@ class Cadence(NamedTuple):
             if member.idle_rounds <= _MOST_REST_ROUNDS and (member.idle_rounds - 1) * self.round_s < rest_s:
                 return True
         dear = max(queue_s, self.lag_s) > _DEAR_SHARE * self.round_s
-        if member.idle_rounds > 1 or self.is_urgent or not (dear or self.is_weak or self.is_queued):
+        if self.is_urgent or not (dear or self.is_weak or self.is_queued):
+            return False
+        if member in self.quiet and member.strength < _QUIET_STRENGTH:
+            return (member.idle_rounds + 1) * _QUIET_PASSES <= self.depth
+        if member.idle_rounds > 1:
             return False
         near_rounds = 0.0 if self.is_queued else _DEAR_NEAR_ROUNDS if dear else _NEAR_ROUNDS
         last_step = min(self.steps.start + round(near_rounds * self.steps_a_round), self.steps.stop - 1)

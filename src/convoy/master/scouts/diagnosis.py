@@ -1,4 +1,4 @@
-"""What holds a scouted loop back. It is reported, and its tuning is told of noise.
+"""What holds a scouted loop back. It is reported, and its tuning and cadence follow it.
 
 The thresholds are from measured vehicles; see journal/why-it-is-slow.md.
 """
@@ -51,6 +51,8 @@ class Diagnosis:
         self._rounds = self._looked_rounds = self._newton_rounds = 0
         self.is_noisy = False  # as of the last look
         self.rounded_bits = 0.0  # the same: what a resolution leaves of its signal, on average
+        self.quiet: set[Member] = set()  # the same: those whose signals have lately seldom stopped the proof
+        self._recent_stops = {member.marks: 0.0 for member in members}
         self._awaited = dict.fromkeys(members, 0)  # in so many looks
         self._waits, self._recent_waits, self._recent_looks = _Waits(float), _Waits(float), 0.0
 
@@ -64,6 +66,7 @@ class Diagnosis:
         self._newton_rounds += _LOOK_ROUNDS * newton
         for signal, (stops, slips, jumps, noises, size) in zip(self._signals, solver.seen(), strict=True):
             signal.stops += stops
+            self._recent_stops[signal.marks] += stops
             signal.slips += slips
             signal.jumps += jumps
             if newton:  # plain guesses are too coarse to show noise
@@ -75,7 +78,10 @@ class Diagnosis:
         bits += [_SOLVERS_BITS] * self._solvers_signals
         self.rounded_bits = sum(bits) / max(len(bits), 1)
         self._recent_looks = _RECENT * self._recent_looks + 1
+        seldom = _OFTEN * _LOOK_ROUNDS * self._recent_looks
+        self.quiet = {member for member in self._members if self._recent_stops[member.marks] < seldom}
         for member in self._members:
+            self._recent_stops[member.marks] *= _RECENT
             self._awaited[member] += member.awaited
             work_s, _, link_s, cpu_s, _ = member.lately
             crowd_s = max(work_s - link_s - cpu_s, gap_s - member.answer_s)

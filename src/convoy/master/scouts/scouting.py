@@ -73,9 +73,8 @@ class Scouting:
         # Tools' exports mostly have adaptive solvers, which scouts help only behind resolutions.
         is_doubted = not (self.window.is_rounded or set(stage.units).isdisjoint(exact.plan.stated.integrable))
         self._tries = standings.tries(job, is_doubted)
-        self._tries.add_loop(
-            self._plain_round_cpu_s() * (exact.plan.steps - stage.released) / self._plain_steps
-        )
+        self._plain_cpu_s = self._plain_round_cpu_s([member.step_cost_s for member in self._all])
+        self._tries.add_loop(self._plain_cpu_s * (exact.plan.steps - stage.released) / self._plain_steps)
         self._try: Try | None = None  # while a loop of a batch has scouts
         self._waits_to_try, self._round_cpu_s = False, 0.0
         if stage.released > (job.branch.step if job.branch else 0):  # so it has been taken over
@@ -176,7 +175,7 @@ class Scouting:
     def advance(self) -> None:
         """Begin a round if one is due, and feed the real units that must not wait."""
         now_s, waits, late, crowded = self._clock.now_s, False, self.window.is_wary, False
-        is_thrifty = bool(self._thrift.window_steps)
+        is_thrifty = self._thrift.window_steps > 0
         for member in self._all:
             if member.asked:
                 waited_s = now_s - member.asked_s
@@ -192,10 +191,7 @@ class Scouting:
         if self._solver and not waits and now_s >= self._round_s + self.window.gap_s:
             self._proof.extend()
             self._round(self._solver)
-        ceiling = self._feeder.ceiling
-        self.real_steps.follow(self._front(), now_s)
-        for member in self._all:
-            self._feed(member, late or (crowded and now_s > member.fed_s + _CROWD_GAP_S), ceiling)
+        self._feed(late, crowded)
 
     def _round(self, solver: Solver) -> None:
         exact, now_s, front = self._exact, self._clock.now_s, self._front()
@@ -233,8 +229,10 @@ class Scouting:
         is_queued = lag_s > usual_s / 2 or any(member.waits_for_a_core for member in self._all)
         is_queued |= self.window.gap_s > 0  # it gives way, and so has rounds to spare
         self.real_steps.note_round(self._rounds, is_queued)
+        is_weak, depth = self._is_weak, self.window.depth
+        quiet = () if is_weak or self.window.is_rounded or not newton else self._diagnosis.quiet
         cadence = Cadence(
-            solver, exact.sheet, steps, pace, usual_s, lag_s, self._is_weak, is_urgent, is_queued
+            solver, exact.sheet, steps, pace, usual_s, lag_s, is_weak, is_urgent, is_queued, quiet, depth
         )
         if self._thrift.window_steps:
             resting = self._thrift.resting(lambda member: not member.has_answered(solver, exact.sheet, end))
@@ -247,7 +245,7 @@ class Scouting:
             self._diagnosis.note_round(solver, self.window.steps_a_round, newton, self.window.gap_s)
             self.window.tuning.advise(self._diagnosis.is_noisy, self.window.steps_a_pass)
             self.window.rounded_bits = self._diagnosis.rounded_bits
-            self._note_round(front)
+            self._note_round(front, 0.0 if is_weak else len(resting) / len(self._all))
         if end > self._end_step:
             self._extended_s = now_s
         self._news, self._end_step, self._most_end = False, end, exact.plan.steps
@@ -296,13 +294,13 @@ class Scouting:
             member.strength = max(solver.strength(member.index), member.strength * _STRENGTH_KEPT)
             self._was_strong |= member.strength > _ECHO_STRENGTH
 
-    def _note_round(self, front: int) -> None:
+    def _note_round(self, front: int, rested: float) -> None:
         now_s, scout_steps = self._clock.now_s, sum([member.steps for member in self._all]) / len(self._all)
         if self._rounds:
             awaited = [member for member in self._all if member.awaited] or self._all
             since = front - self._round_front, now_s - self._round_s, scout_steps - self._round_scout_steps
             cut_to = self._window_steps() if self._starved or self.precedent.is_in_use else None
-            last = Round(*since, slowest_timing(awaited), slowest_timing(self._all), cut_to)
+            last = Round(*since, slowest_timing(awaited), slowest_timing(self._all), cut_to, rested)
             self.window.note_round(last)
             self._judge_try(last)
             self._progress.rounds += 1
@@ -312,47 +310,54 @@ class Scouting:
         self._rounds, self._round_s, self._round_front = self._rounds + 1, now_s, front
         self._starved = self._failed = False
 
-    def _feed(self, member: Member, late: bool, ceiling: int) -> None:
+    def _feed(self, is_late: bool, is_crowded: bool) -> None:
         """Real steps cost an exchange too, and nothing in the loop waits for them unless a scout fails it."""
-        copy, marks, now_s = member.slot.working, member.marks, self._clock.now_s
-        if not copy:
-            return
-        sent = copy.stream.sent
-        overdue = member.asked and now_s > member.asked_s + _OVERDUE * member.answer_s
-        if late or member.lame or overdue or self._is_stuck(marks) or sent < marks.real or not self._solver:
-            limit = min(marks.limit(), ceiling)
-        elif member.asked and member.asked_s < now_s:
-            return  # its steps go with its next guess
-        else:
-            limit = min(marks.proven, ceiling)
-            if 4 * (limit - sent) < ceiling - sent and limit < self._exact.end_step:
-                if not member.asked and now_s < self.real_steps.alone_s:
-                    return
-                limit = min(limit, self.real_steps.step)
-        if sent < limit:
-            member.fed_s = now_s
-            self._feeder.feed(copy, limit)
-
-    def _is_stuck(self, marks: Marks) -> bool:
-        """Whether no round has begun for long, whatever the reason, while this group could take a step."""
-        return (
-            self._clock.now_s > self._round_s + self.window.gap_s + _STUCK_S and marks.proven == self._front()
-        )
+        now_s, ceiling, front, due = self._clock.now_s, self._feeder.ceiling, self._front(), self.real_steps
+        due.follow(front, now_s)
+        is_stuck = (
+            now_s > self._round_s + self.window.gap_s + _STUCK_S
+        )  # no round begins, whatever the reason
+        for member in self._all:
+            if not (copy := member.slot.working):
+                continue
+            marks, sent = member.marks, copy.stream.sent
+            if (
+                is_late
+                or member.lame
+                or sent < marks.real
+                or not self._solver
+                or (is_crowded and now_s > member.fed_s + _CROWD_GAP_S)
+                or (is_stuck and marks.proven == front)
+                or (member.asked and now_s > member.asked_s + _OVERDUE * member.answer_s)
+            ):
+                limit = min(marks.limit(), ceiling)
+            elif member.asked and member.asked_s < now_s:
+                continue  # its steps go with its next guess
+            else:
+                limit = marks.proven if marks.proven < ceiling else ceiling
+                if 4 * (limit - sent) < ceiling - sent and limit < self._exact.end_step:
+                    if sent >= due.step or (not member.asked and now_s < due.alone_s):
+                        continue
+                    limit = min(limit, due.step)
+            if sent < limit:
+                member.fed_s = now_s
+                self._feeder.feed(copy, limit)
 
     # Measuring
 
     def tick(self) -> None:
         for member in self._all:
             member.note_trip()
-        self._last_trips_s = self._trips_s()
         now_s, front, copies, progress = self._clock.now_s, self._front(), self._copies(), self._progress
+        self._last_trips_s |= {copy.host.supplier: copy.host.round_trip_s for copy in copies}
         if now_s <= progress.tick_s or len(copies) < len(self._all):
             return
         steps, elapsed_s = progress.tick(front, self._window_steps(), now_s)
         remaining_steps = self._exact.end_step - front
         trip_s = sum(copy.host.round_trip_s for copy in copies) / len(copies)
-        step_cost_s = max(member.step_cost_s for member in self._all)
-        self.window.tick(steps, remaining_steps, trip_s, step_cost_s, self._may_try)
+        step_costs_s = [member.step_cost_s for member in self._all]
+        self._plain_cpu_s = self._plain_round_cpu_s(step_costs_s)
+        self.window.tick(steps, remaining_steps, trip_s, max(step_costs_s), self._may_try)
         urgency = progress.urgency(remaining_steps, self.window.at_own_pace and not self._starved)
         is_crowded = self._is_crowded(copies)
         if not self._job.is_one_of_many:
@@ -373,9 +378,9 @@ class Scouting:
             self._waits_to_try = not self._try
         return not self._waits_to_try
 
-    def _plain_round_cpu_s(self) -> float:
+    def _plain_round_cpu_s(self, step_costs_s: list[float]) -> float:
         """With both copies' steps."""
-        return sum([PLAIN_EXCHANGE_S + 2 * self._plain_steps * member.step_cost_s for member in self._all])
+        return PLAIN_EXCHANGE_S * len(step_costs_s) + 2 * self._plain_steps * sum(step_costs_s)
 
     def _judge_try(self, last: Round) -> None:
         cpu_s = sum([member.cpu_s + GUESS_S * member.number for member in self._all])
@@ -385,7 +390,7 @@ class Scouting:
         had_paid, passes = one.has_paid, min(last.seconds / last.slowest.seconds, 1.0)
         if last.cut_to is not None:  # then it could not have proven more than that
             passes *= min(last.cut_to / self.window.steps, 1.0) if self.window.steps else 0.0
-        one.note_round(last.steps / self._plain_steps, passes, spent_s, self._plain_round_cpu_s())
+        one.note_round(last.steps / self._plain_steps, passes, spent_s, self._plain_cpu_s)
         self._tries.note_round(one, self._clock.now_s)
         if one.has_paid and not had_paid:
             self._tries.note_success()
@@ -397,7 +402,8 @@ class Scouting:
 
     def _is_crowded(self, copies: list[Copy]) -> bool:
         """Whether CPU is short where it would serve other runs too."""
-        shared = [copy.host for copy in copies if copy.host.load.units > len(self._job.plan.units)]
+        own_units = len(self._job.plan.units)
+        shared = [copy.host for copy in copies if copy.host.load.units > own_units]
         return bool(shared) and (
             self._clock.lag_s >= SHORT_LAG_S or any(host.short_of_cpu for host in shared)
         )

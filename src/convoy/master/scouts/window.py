@@ -18,6 +18,7 @@ _COSTLY_TRIPS = 12  # but its pass gains nothing by taking more round trips than
 _MODELLED_STEPS = 128  # hold a whole block, without which a slow loop would never get new models
 _LEAST_BITS, _ALL_BITS = 15, 53
 _PACE_ROUNDS = 48  # over which the steps a round are averaged, and fewer at first
+_RESTED_ROUNDS = 12  # the same for the share of groups that rest
 
 _SPARE = 0.85  # a run has time to spare if it needs less than this share of what its batch's last one does
 _MOST_GAP_S = 1.0
@@ -35,6 +36,7 @@ class Round(NamedTuple):
     awaited: Timing  # the slowest that rounds wait for...
     slowest: Timing  # ...and of all
     cut_to: int | None = None  # its window, if an earlier stage, the log or the run's end cut that short
+    rested: float = 0.0  # the share of its groups that sat it out for want of CPU
 
 
 class Window:
@@ -58,6 +60,7 @@ class Window:
         self._costly_steps = 0.0
         self._crowding = 0.0  # its slowest answers' waits for cores and links, over the rest of their time
         self._pace = 0.0  # steps a round
+        self._rested = 0.0  # as in a `Round`, lately
         self._rounds = self._resumed_steps = self._remaining_steps = 0
         self._own_pace_s = inf  # since it last gave way
         self._account = Account()
@@ -65,10 +68,10 @@ class Window:
             self.forbid(off)
 
     @property
-    def _depth(self) -> float:
-        """In rounds' worth of steps. Each round gets a few more bits right."""
+    def depth(self) -> float:
+        """In rounds' worth of steps. Each round gets a few more bits right, and fewer if groups rest."""
         bits = min(max(self.rounded_bits, _LEAST_BITS), _ALL_BITS) if self.is_rounded else _ALL_BITS
-        return self.tuning.setting.depth * bits / _ALL_BITS
+        return self.tuning.setting.depth * bits / _ALL_BITS * (1 + self._rested)
 
     @property
     def plain_step_s(self) -> float:
@@ -96,7 +99,7 @@ class Window:
             rounds *= min(max(self.rounded_bits / _FINE_BITS, _ROUNDED_REACH), 1.0)
         else:
             rounds *= self.tuning.setting.depth / Setting().depth
-        return round(_REACH_STEPS + rounds * self._pace)
+        return round(_REACH_STEPS + rounds * (1 + self._rested) * self._pace)
 
     @property
     def is_wary(self) -> bool:
@@ -144,22 +147,22 @@ class Window:
         account.rest -= steps / self._plain_steps
         is_due = account.rest <= 0 and (self.off is None or account.is_worth_a_retry(remaining_rounds))
         if is_due and may_try(bool(self._resumed_steps)):
-            account.open(remaining_rounds, self._depth)
+            account.open(remaining_rounds, self.depth)
             self._begin(self._resumed_steps or min(_FIRST_STEPS, self._costly_steps / 6))
 
     def _begin(self, steps: float) -> None:
         self._affordable_steps = max(self._affordable_steps, self._resumed_steps)
-        self._pace = steps / self._depth
+        self._pace = steps / self.depth
         self._resize()
         self.off, self.gap_s, self._resumed_steps, self._rounds = None, 0.0, 0, 0
 
     def forget_pace(self) -> None:
         """Its guesses have been right for a reason that no longer holds."""
-        self._pace, self._rounds = min(self._pace, _FIRST_STEPS / self._depth), 0
+        self._pace, self._rounds = min(self._pace, _FIRST_STEPS / self.depth), 0
         self._resize()
 
     def _resize(self) -> None:
-        steps = self._depth * self._pace
+        steps = self.depth * self._pace
         steps = max(steps, min(steps * _PASSES * self._pass_rounds, self._costly_steps))
         # A cheap, unrounded loop is that slow only if it is noisy, and then no model helps.
         if self.tuning.setting.newton and (self._costly_steps < _FIRST_STEPS or self.is_rounded):
@@ -179,9 +182,11 @@ class Window:
     def _follow(self, last: Round) -> None:
         self._rounds += 1
         self._round_s += (last.seconds - self._round_s) / min(self._rounds, _PACE_ROUNDS)
+        if not self.is_rounded:  # whose models cost more than the exchanges that a deeper window spares
+            self._rested += (last.rested - self._rested) / _RESTED_ROUNDS
         self._pass_rounds = max(last.slowest.seconds / max(self._round_s, 1e-6), 1.0)
         # A first window proves little until it has been through once, which is no reason to shorten it.
-        if last.steps > self._pace or (self._rounds > self._depth and last.cut_to is None):
+        if last.steps > self._pace or (self._rounds > self.depth and last.cut_to is None):
             self._pace += (last.steps - self._pace) / min(max(self._rounds, _PACE_ROUNDS) / 4, _PACE_ROUNDS)
         if not self.gap_s and last.cut_to is None:
             passes = 1 / self._pass_rounds
