@@ -1,9 +1,9 @@
 # Runs at the commit that added it, as a hook of loop_world.py.
 """Gives a lone loop the waits of a crowd; see ../cost-of-a-round.md.
 
-    PYTHONPATH=journal/experiments python journal/experiments/loop_world.py FILE... --hook crowded_loop -s LAG=30
+    python journal/experiments/loop_world.py FILE... --hook crowded_loop -s LAG=30
 
-LAG is the broker's, in ms. GAP, in seconds, makes the run give way. WAIT is a scout's mean wait for a core, in ms.
+LAG is the broker's, and WAIT a scout's mean wait for a core, in ms. GAP, in seconds, makes the run give way.
 QUIET makes the groups of the thermal units go in one of so many rounds, whatever the load.
 Suppliers are 15 ms further than in the fleet's file, and a pass takes twice its CPU on average.
 """
