@@ -79,3 +79,18 @@ def test_listings_and_deletions_are_paid_for_like_uploads():
         return asyncio.get_running_loop().time()
 
     assert 30 <= run_on_fake_clock(tidy(100)) < 35
+
+
+def test_a_small_upload_waits_for_one_chunk_at_most():
+    vault = MemoryVault(lambda: 0.0)
+
+    async def main():
+        share, clock = Share(vault, RATE_BYTES_S, 8), asyncio.get_running_loop().time
+        chunks = asyncio.gather(*(share.put(f"data/{number}", CHUNK) for number in range(20)))
+        await asyncio.sleep(0.1)
+        await share.put("data/small", b"")
+        waited_s = clock() - 0.1
+        await chunks
+        return waited_s
+
+    assert run_on_fake_clock(main()) < 1.1 * len(CHUNK) / RATE_BYTES_S

@@ -10,6 +10,7 @@ import asyncio
 import math
 import secrets
 from collections.abc import Sequence
+from contextlib import nullcontext
 
 from convoy.objects.store import Entry
 from convoy.vault.access import Vault, VaultDown
@@ -17,6 +18,7 @@ from convoy.vault.access import Vault, VaultDown
 PERIOD_S = 2.0
 REQUEST_BYTES = 1500  # its headers and packets
 _KEY_BYTES = 150  # each key of a deletion
+_LONG_BYTES = 32 << 10
 
 _LEASES = "uploaders"
 _LEASE_PERIODS = 4  # after which others ignore a lease
@@ -26,7 +28,7 @@ _RENEWAL_PERIODS = 3  # after which its holder is a newcomer again
 class Share:
     """The vault as one uploader uses it: each call first waits as long as it takes at the uploader's rate.
 
-    A host has one for each kind of upload, so that small ones never wait for large ones.
+    Long bodies join the queue one at a time, so that no other call waits for more than one of them.
     """
 
     def __init__(self, vault: Vault, bytes_s: float, weight: int) -> None:
@@ -34,7 +36,7 @@ class Share:
         self._bytes_s = bytes_s
         self._weight = weight
         self._key = f"{_LEASES}/{secrets.token_hex(8)}.{weight}"
-        self._lock = asyncio.Lock()
+        self._lock, self._long_lock = asyncio.Lock(), asyncio.Lock()
         self._renewed_s = -math.inf
         self._own_bytes_s = 0.0
         self._paid_until_s = -math.inf
@@ -57,7 +59,7 @@ class Share:
             await self._vault.delete(keys)
 
     async def _admit(self, body_bytes: int) -> None:
-        async with self._lock:
+        async with self._long_lock if body_bytes > _LONG_BYTES else nullcontext(), self._lock:
             await self._pay(body_bytes + REQUEST_BYTES)
 
     async def _pay(self, owed_bytes: float) -> None:

@@ -85,6 +85,7 @@ class Snapshots:
 
     def __init__(self, config: HostConfig) -> None:
         self._storage = Storage(config)
+        self._cluster = ""  # its id, once that has been read
         self._former_clusters = [each.name for each in (config.credentials / FORMER_CLUSTERS).glob("*")]
         self._small = self._storage.share(weight=1), asyncio.Semaphore(16)
         self._large = self._storage.share(weight=8), asyncio.Semaphore(1)
@@ -241,7 +242,8 @@ class Snapshots:
     async def _series(self, run: str, group: int, share: Share | None = None, cluster: str = "") -> Series:
         """A recovered cluster has the same runs, and perhaps the same vault. Raises OSError."""
         signer = self._storage.signer
-        name = series_name(f"{cluster or await in_thread(lambda: signer.cluster)}/{run}/{group}")
+        self._cluster = self._cluster or await in_thread(lambda: signer.cluster)
+        name = series_name(f"{cluster or self._cluster}/{run}/{group}")
         return Series(share or self._storage.vault, KIND, name, signer)
 
     def _old_series(self, run: str, group: int) -> Series:
@@ -309,6 +311,8 @@ class Snapshots:
     ) -> None:
         is_large = (await in_thread(file.stat)).st_size > LARGE_BYTES
         share, slots = self._large if is_large else self._small
+        if self._large[1].locked():  # the host then has a large share, in which small states go first
+            share = self._large[0]
         # For a small state, tidying up sends more than storing it.
         series = await self._series(run, group, share)
         chain = self._chains.get((run, group))
