@@ -8,6 +8,7 @@ from support import toys
 from support.stepping import Host, World
 
 from convoy.master.placement.host import DEAD_S
+from convoy.wire.messages.stepping import Inputs, Start
 
 SUPPLIERS = ["ash", "birch"]
 STEPS = 3000
@@ -156,3 +157,17 @@ def test_a_copy_that_only_moves_gives_way_from_the_start(copies):
     taker = world.hosts[log.status().units["u1"].host]
     assert [worker.caught_up_step for worker in taker.workers] == [0] * copies
     check(world, log)
+
+
+def test_a_new_second_copy_hurries_until_it_adds_a_row_and_gets_no_more_until_then(monkeypatch):  # bug 4901
+    world, (log,), home = started(hosts=3)
+    heard, carry = [], Host.carry
+    monkeypatch.setattr(Host, "carry", lambda *given: (heard.append(given[1]), carry(*given)))
+    home.kill()
+    world.run(1)
+    given_step = world.masters._runs[log.job.id].exact.groups[1].real
+    check(world, log)
+    (start,) = (each for each in heard if isinstance(each, Start))
+    inputs = (each for each in heard if isinstance(each, Inputs) and each.copy == start.copy and each.count)
+    ends = [each.first_step + each.count - 1 for each in inputs]
+    assert start.snapshot_step and start.held_step == given_step + 1 and start.held_step in ends

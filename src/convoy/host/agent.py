@@ -235,6 +235,7 @@ class Agent(Hosting):
         elapsed_s, self._tick_s = max(now_s - self._tick_s, 1e-3), now_s
         self._ticks += 1
         self.meter.tick(elapsed_s)
+        self.restores.tick()
         self.turns.tick(elapsed_s, self.meter.is_short(self.config.cores), self.places.starts.has_backlog)
         masterless = [hosted.place for hosted in self.copies.values() if not hosted.master]
         for copy in self.seats.abandoned(masterless, self.places.seatless, min(elapsed_s, 2 * TICK_S)):
@@ -285,7 +286,8 @@ class Agent(Hosting):
     def _review_copies(self, replays: SharedReplays, now_s: float) -> None:
         stuck = ((copy, why) for copy, hosted in self.copies.items() if (why := hosted.stuck))
         self._stuck = dict(islice(stuck, MOST_STUCK))
-        take_due([hosted.snapshotting for hosted in self.copies.values()], replays, self.config, now_s)
+        if not self.restores.have_backlog:
+            take_due([hosted.snapshotting for hosted in self.copies.values()], replays, self.config, now_s)
         self._review_due |= self.places.note_idle([t.place for t in self.copies.values() if t.is_idle(now_s)])
         steady = [each.place for each in self.copies.values() if each.is_steady(now_s)] * self.meter.has_room
         self.places.note_steady(steady, self.meter.wanted_cores)

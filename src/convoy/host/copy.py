@@ -36,6 +36,7 @@ from convoy.host.models.offering import REACHES_OUT
 from convoy.host.owner.config import HostConfig
 from convoy.host.snapshots.keeping import Keeping
 from convoy.host.snapshots.late_restore import LateRestore
+from convoy.host.snapshots.restores import Restores
 from convoy.host.snapshots.schedule import Snapshotting
 from convoy.host.unit_clocks import UnitClocks
 from convoy.host.workers.init_transcript import Transcript
@@ -89,6 +90,7 @@ class HostingAgent(Protocol):
     config: HostConfig
     library: Library
     meter: Meter
+    restores: Restores
     shell: Shell
     turns: Turns
     unlike_scouts: set[str]
@@ -136,14 +138,15 @@ class HostedCopy:
         self.has_snapshots &= not clocks.overrules_policy  # any would hold an image
         self._worker = shell.start_worker(self)
         self._gate = Gate(agent.turns, place, lambda message: self._worker.send(message))
-        if start.held_step and not start.moving:
-            self._gate.begin_recovery()
+        self._awaited_step = 0 if start.moving else start.held_step  # its run waits until it has taken this
+        self._hurry()
         self._pending = PendingReplies(agent.meter)
         self.stuck_watch = StuckWatch(self._worker)
         self.snapshotting = Snapshotting(
             place, shell, config, self.has_snapshots, self._ask, start.held_step, start.line
         )
         self._held: list[ToWorker] | None = None  # while its snapshot is fetched
+        self._unsaved_steps = max(start.held_step - start.snapshot_step, 0)
         if self.has_images:  # no later one could be checked against the log
             checked_step = start.input_sum[0] if start.input_sum else 0
             start.snapshot_step = min(start.snapshot_step, checked_step)
@@ -184,7 +187,7 @@ class HostedCopy:
             if not is_bare:
                 self._gate.send(create)
             self.snapshotting.fetch(
-                start.snapshot_step, start.source, partial(self._restore, create if is_bare else None)
+                start.snapshot_step, start.source, partial(self._note_fetched, create if is_bare else None)
             )
         else:
             self._ask(create)
@@ -223,8 +226,22 @@ class HostedCopy:
         self._pending.note_sent(message, self._shell.now_s())
         self._gate.send(message)
 
+    def _hurry(self) -> None:
+        if self._awaited_step:
+            self._gate.begin_recovery()
+
+    def _note_fetched(self, create: Create | None, snapshot: Path | None) -> None:
+        # Any that is not bare initialises its models, which may wait for a licence.
+        if create and snapshot and self._awaited_step:
+            self._agent.restores.add(
+                self.place.copy, self._unsaved_steps, partial(self._restore, create, snapshot)
+            )
+        else:
+            self._restore(create, snapshot)
+
     def _restore(self, create: Create | None, snapshot: Path | None) -> None:
         self._is_restored = bool(snapshot)
+        self._hurry()
         if create:
             self._gate.send(replace(create, is_bare=bool(snapshot)))
         if not snapshot and self._start.second_chance:
@@ -299,6 +316,9 @@ class HostedCopy:
             self._gate.send(message)  # it has no answer
             return
         elif type(message) is Attach:
+            if self.is_second and not message.second:  # it stands in
+                self._awaited_step = message.held_step + 1
+                self._hurry()
             self.is_second = message.second
             for kept in self._keeping.told:
                 self._tell(kept)
@@ -351,7 +371,7 @@ class HostedCopy:
         self._agent.meter.step_cpu_s += cpu_s
         self._step_cpu_s += cpu_s
         self._first_step_s = self._first_step_s or self._answered_s
-        if first_step + count > self._start.held_step:
+        if first_step + count > self._awaited_step:
             self._gate.end_recovery()
         if cpu_s:
             self._unreported_cpu_s = 0.0

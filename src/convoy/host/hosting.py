@@ -14,6 +14,7 @@ from convoy.host.load.host_load import Meter
 from convoy.host.models.library import Library
 from convoy.host.owner.config import HostConfig, chosen
 from convoy.host.snapshots.deposits import Deposits
+from convoy.host.snapshots.restores import Restores
 from convoy.host.snapshots.schedule import series_of
 from convoy.host.unit_clocks import UnitClocks
 from convoy.host.workers.start_parts import StartParts
@@ -58,6 +59,8 @@ class Hosting:
         self.on_unfaithful: Callable[[], None] = lambda: None  # one of those two has grown
         self.on_room: Callable[[], object] = lambda: None  # a `review` is due before the next tick
         self.deposits = Deposits(shell)
+        self.restores = Restores(config.cores)
+        self.turns.have_restores = lambda: self.restores.have_backlog
         self.copies: dict[str, HostedCopy] = {}
         self._by_run: dict[str, list[HostedCopy]] = {}
         self._reservations: dict[str, tuple[Reserve, str]] = {}  # with the broker that made each
@@ -228,6 +231,7 @@ class Hosting:
     def note_loaded(self, place: Reserve) -> None:
         """The rest of its start is mostly round trips, so another may begin."""
         self.places.starts.note_loaded(place)
+        self.restores.end(place.copy)
         self._review_due = True
         self.on_room()
 
@@ -276,6 +280,7 @@ class Hosting:
         self._review_due = True
         hosted.close(partial(self._hand_seats_over if hands_over else self.free_seats, place))
         hosted.record("ended")
+        self.restores.end(place.copy)
 
     def _hand_seats_over(self, ended: Reserve) -> None:
         """Its seats go to its group's second copy if that waits here, even beyond a limit lowered since."""

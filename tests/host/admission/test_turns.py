@@ -157,3 +157,21 @@ def test_one_copy_with_a_scout_gets_as_much_cpu_as_another_companys_nine():
         Scouting(core, customer)
     core.run(20)
     assert 0.8 < core.used["small"] / core.used["big"] < 1.25
+
+
+def test_while_restores_queue_only_their_own_accounts_copies_wait_and_not_for_ever():  # bug 4901
+    core = Core()
+    for customer in "hit", "other":
+        Worker(core, customer)
+    core.run(1)
+    core.turns.have_restores = lambda: True
+    rebuilt = Gate(core.turns, core.runnable[0].gate.place, lambda message: None)
+    hit = rebuilt.place.customer
+    rebuilt.begin_recovery()
+    core.run(1)
+    core.used.clear()
+    core.run(5)
+    assert core.used[hit] == 0 and core.used.total() == 500
+    rebuilt.begin_recovery()
+    core.run(5)
+    assert core.used[hit] == 1

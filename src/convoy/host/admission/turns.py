@@ -5,7 +5,8 @@ and the account that has lately used least goes first. A copy with a scout takes
 backlog, which keeps few copies: among hundreds they cost two thirds of the steps. See journal/fair-shares.md.
 
 Turns are also taken while runs wait for copies to be rebuilt. Those have a higher priority, but hundreds of
-other processes would outweigh it. See journal/crowded-death.md.
+other processes would outweigh it. While restores queue, their account's other copies get only the turns that
+are overdue, since most of those copies' runs cannot save anyway. See journal/crowded-death.md.
 """
 
 from collections.abc import Callable
@@ -35,6 +36,7 @@ class Turns:
         self.gates: dict[Gate, None] = {}
         self.recoveries: set[Gate] = set()
         self.call_later: Callable[[float, Callable[[], None]], object] = lambda *_: None
+        self.have_restores: Callable[[], bool] = lambda: False  # whether any wait to begin
         self._will_wake = False
         self._cores = ceil(cores)
         self._share = share
@@ -90,7 +92,8 @@ class Turns:
     def _deal(self) -> None:
         now_s = self.now_s()
         self._working = {gate: turn for gate, turn in self._working.items() if turn[0] > now_s}
-        for account in sorted(self._waiting, key=self._turn):
+        put_off = {gate.account for gate in self.recoveries} if self.have_restores() else set()
+        for account in sorted((each for each in self._waiting if each not in put_off), key=self._turn):
             # It does not wait for those that have had more than it.
             before = {other for other in self._shares if self._turn(other) <= self._turn(account)}
             free = self._cores - sum(
@@ -139,7 +142,7 @@ class Gate:
 
     def begin_recovery(self) -> None:
         """Its run waits for it to catch up."""
-        self.exempt_until_s = self.active_s + _RECOVERY_S
+        self.exempt_until_s = self._turns.now_s() + _RECOVERY_S
         self._turns.recoveries.add(self)
         self._turns.note_active(self)
 

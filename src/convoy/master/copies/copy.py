@@ -60,6 +60,7 @@ class Copy:
     waits: Waits = field(default_factory=Waits)  # likewise, in the rows that it has repeated
     has_shared_a_wait: bool = False  # so it has no more votes
     level_s: float = float("-inf")  # of a second copy: when it was last sent all that it may take
+    hurried_step: int = 0  # as a second copy, it goes before other work on its host up to here
     stood_in_step: int = 0  # of a working copy: how far it had come as the second one
     is_queued: bool = False  # of a second copy: its host has not granted its place yet...
     is_waiting: bool = False  # ...or it has, and the copy must not start so soon after the last

@@ -295,7 +295,8 @@ class Seconds:
         start.snapshot_step = max(snapshot_step - SNAPSHOT_MARGIN_STEPS, 0) * snapshots
         copy.may_restore = start.snapshot_step > 0 or bool(copy.source)
         if copy.may_restore and not self._exact.is_computed:  # it hurries only until saving can go on
-            start.held_step = min(slot.marks.real, slot.marks.agreed + 1)
+            given_step = max(slot.marks.agreed, slot.marks.given.get(copy.vote, -1))
+            start.held_step = copy.hurried_step = given_step + 1
         start.second_chance = start.snapshot_step > 0 and not (copy.is_twin or slot.seconding.losses)
         self._roster.send(copy, start)
 
@@ -484,7 +485,9 @@ class Seconds:
         marks, sent = copy.slot.marks, copy.stream.sent
         limit = self._exact.repeatable_step(marks)
         is_urgent = limit >= min(self._exact.end_step, sent + _BLOCK_STEPS)
-        if sent < limit and (is_urgent or self._clock.now_s >= copy.level_s + _REST_S):
+        if copy.stream.done < copy.hurried_step:  # further steps would delay the recovery of other runs
+            self._feeder.feed(copy, min(limit, copy.hurried_step))
+        elif sent < limit and (is_urgent or self._clock.now_s >= copy.level_s + _REST_S):
             self._feeder.feed(copy, limit)
             if copy.stream.sent > sent and copy.stream.sent + _BLOCK_STEPS > limit:
                 copy.level_s = self._clock.now_s

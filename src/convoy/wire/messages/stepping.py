@@ -122,7 +122,7 @@ class Start(ForCopy):
     snapshots: bool  # whether it may take and restore them
     beginning: Beginning | None = None
     snapshot_step: int = 0  # the latest step whose snapshot may be restored
-    held_step: int = 0  # its run waits for it to catch up to here, and the master holds those rows
+    held_step: int = 0  # its run waits for it to catch up to here
     second_chance: bool = False  # if it gets no snapshot, it may answer with Lost once the vault has one
     moving: bool = False  # that one is at work, or its run has only just begun, so this is no recovery
     care: Care = Care()  # of a new run's copy
