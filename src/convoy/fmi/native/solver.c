@@ -274,16 +274,15 @@ static bool find_span(Solver *s, double start, Span *span, bool locates) {
             return true;
         }
         if (has_failed(s)) return false;
+        /* So that working out Jacobians in vain takes at most half of all evaluations, or a quarter where halving will do. */
+        int64_t due_at = s->at.refreshed_at + (has_course(s, length_of(s, *span)) && error <= 16 ? 3 : 1) * s->jacobian.colour_count;
         do {
             if (s->at.level == DEEPEST_LEVEL)
                 return s->was_refused ? is_undefined(s) : give_up(s, "inaccurate", "not even the shortest substep meets the tolerance");
             s->at.level++;
             *span = next_span(s, start, span->from);
         } while (span->to >= failed_to);
-        /* So that working out Jacobians in vain takes at most half of all evaluations. */
-        if (s->state_count && !is_fresh && s->at.evaluations - s->at.refreshed_at >= s->jacobian.colour_count &&
-            !(is_fresh = jacobian_refresh(s, length_of(s, *span))))
-            return false;
+        if (s->state_count && !is_fresh && s->at.evaluations >= due_at && !(is_fresh = jacobian_refresh(s, length_of(s, *span)))) return false;
     }
 }
 
