@@ -226,3 +226,17 @@ def test_a_second_copy_that_differs_between_two_reviews_spoils_no_row(monkeypatc
         "finished",
         toys.lockstep(toys.ring(SUPPLIERS, 1500)),
     )
+
+
+@pytest.mark.parametrize(("role", "least", "most"), [("second", 1, 3), ("working", 8, 11)])
+def test_a_broker_that_lags_hurries_only_for_trouble_that_holds_up_steps(monkeypatch, role, least, most):
+    """Bug 5542."""
+    monkeypatch.setattr("convoy.master.masters._PUNCTUAL_S", 0.0)
+    (world, log), reviews = calm_in_a_large_batch(monkeypatch, 1500), []
+    world.hosts[getattr(world.masters._runs[log.job.id].roster.slots[0], role).host.name].kill()
+    world.run(1.5)
+    monkeypatch.setattr(Run, "_tend", lambda *all, tend=Run._tend: reviews.append(all) or tend(*all))
+    world.run(2)
+    assert least <= len(reviews) <= most
+    world.until(lambda: log.status().state == "finished")
+    assert log.rows() == toys.lockstep(toys.ring(SUPPLIERS, 1500))

@@ -3,10 +3,11 @@
 import pytest
 from msgspec.structs import replace
 from support import toys
-from support.stepping import World
+from support.stepping import Host, World
 
 from convoy.master.scouts import scouting
-from convoy.master.scouts.tries import WAITS, Tries, Try
+from convoy.master.scouts.tries import WAITS, Tries, Try, Unproven
+from convoy.wire.messages.stepping import Scouted
 
 SUPPLIERS, TRIP_S = ["ash", "birch"], 0.06
 HELPED, BARELY_HELPED = 2000, 1
@@ -99,3 +100,39 @@ def test_other_loops_all_try_at_once_but_not_again():
     world.traffic.clear()
     world.finish()
     assert not world.traffic["Guess"]
+
+
+def test_a_loop_whose_rounds_are_slow_keeps_its_turn_but_not_for_ever():  # bug 5542
+    tries = Tries(is_doubted=True)
+    one = tries.begin(0.0)
+    for now_s in range(1, 60):
+        tries.note_tick(one, now_s)
+        assert not tries.begin(now_s)
+    tries.note_tick(one, 60.0)
+    assert tries.begin(60.0)
+
+
+def test_few_of_a_brokers_batches_have_a_turn_at_once():  # bug 5542
+    turns = Unproven()
+    batches = [Tries(True, turns) for _ in range(10)]
+    first, second, *others = (tries.begin(0.0) for tries in batches)
+    assert first and second and not any(others)
+    batches[0].end(first, 1.0)
+    assert batches[2].begin(1.0) and not batches[3].begin(1.0)
+
+
+def test_each_success_of_an_export_lets_only_a_few_more_try():  # bug 5542
+    tries = Tries(is_doubted=True)
+    tries.begin(0.0).has_paid = True
+    tries.note_success()
+    assert sum(bool(tries.begin(1.0)) for _ in range(100)) == 4
+
+
+def test_exports_on_slow_hosts_still_try_one_at_a_time(monkeypatch):  # bug 5542
+    def send(host, broker, message, send=Host.send):
+        host.world.after(5.0 * (type(message) is Scouted), send, host, broker, message)
+
+    monkeypatch.setattr(Host, "send", send)
+    world, logs = batch(6, 10_000, BARELY_HELPED, are_exports=True)
+    world.run(20)
+    assert reasons(logs).count(WAITS) == 5

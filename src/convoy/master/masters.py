@@ -134,7 +134,7 @@ class Masters:
         self.hosts.woken.clear()
         for turn, (supplier, hosts) in enumerate(self.hosts.by_supplier.items(), self._pulses):
             if self.hosts.is_watched(supplier):
-                moves.review(hosts, now_s)
+                moves.review(hosts, now_s, self._clock.is_overloaded)
                 self._pulse(supplier, now_s)
             elif not turn % REST_S or any(host.connected and not host.rests for host in hosts):
                 self._pulse(supplier, now_s)

@@ -24,6 +24,7 @@ from convoy.master.forecast import Forecast
 from convoy.master.leadership import Leadership
 from convoy.master.lockstep import Lockstep
 from convoy.master.opening import Opening
+from convoy.master.placement.host import SHORT_LAG_S
 from convoy.master.report import Report
 from convoy.master.runlog import (
     ExchangeRecord,
@@ -61,6 +62,7 @@ from convoy.wire.messages.stepping import (
 _IDLE_S = 8.0  # a run that has saved nothing for so long, and lacks a host, is in no passing recovery
 _SEATS_KEPT_S = {False: seat_times.STALLED_AT_START_S, True: seat_times.STALLED_S}  # by whether it has begun
 _CONFIRM_S = 0.5  # after a review, second copies have usually answered it
+_TROUBLED_GAP_S = 1.0
 _DISAGREED = "a scout once disagreed with its real unit, so the loop was rebuilt and goes on without"
 
 
@@ -268,7 +270,11 @@ class Run:
         clock = self._around.clock
         if is_troubled := not self._supervisor.is_untroubled:
             self._troubled_s = clock.now_s
-        reviews, self._calm_upsets = clock.now_s >= self._review_s or is_troubled, -1
+        # Reviews at every tick for all that start or move a copy would keep a busy broker so.
+        can_wait = is_troubled and self.is_lent and clock.lag_s >= SHORT_LAG_S and self._supervisor.steps_on
+        if can_wait:
+            self._review_s = min(self._review_s, clock.now_s + _TROUBLED_GAP_S)
+        reviews, self._calm_upsets = clock.now_s >= self._review_s or (is_troubled and not can_wait), -1
         if reviews or not self.is_lent:
             self._catch_up()
             if self._end_index is None and not self.opening:
@@ -285,7 +291,7 @@ class Run:
                     loop.real_steps.calm_gap_s = clock.calm_gap_s(calm_s, self.job.batch_runs)
         elif clock.now_s >= self._confirm_s:
             self._confirm()
-        else:
+        elif not is_troubled:
             self._calm_upsets = self._around.hosts.upsets
 
     @property

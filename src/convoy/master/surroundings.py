@@ -18,6 +18,7 @@ _MANY_RUNS, _REVIEW_GAP_S = 32, 0.5  # in lockstep, a review at each shift would
 _LOAN_S_A_RUN = 0.05  # so 20 recalls a second, until that would delay saving
 _LONG_LOAN_S, _LONGEST_LOAN_S = 1.5, 5.0
 _CALM_SHARE = 0.1
+_OVERLOADED_S = 0.03
 _LONGEST_CALM_S = 3.0  # outside a loan, rows are saved up to two gaps late
 _OPEN_LOAN_S = 0.2  # copies outside a circuit are fed at recalls, and an open one would notice longer waits
 
@@ -36,6 +37,11 @@ class Clock:
     @property
     def unix_s(self) -> float:
         return self.now_s + self.unix_offset_s
+
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether this broker delays its runs more than a host would that they might leave."""
+        return self.lag_s >= _OVERLOADED_S
 
     def review_gap_s(self, is_lent: bool, calm_s: float, is_open: bool, batch_runs: int) -> float:
         """Between two reviews of a run whose copies all work. Each recalls its loops; see `lockstep`.

@@ -220,6 +220,14 @@ class CopySupervisor:
             for slot in self._roster.slots
         )
 
+    @property
+    def steps_on(self) -> bool:
+        """Whether any trouble is only with copies for which no step waits."""
+        slots = self._roster.slots
+        return not self._exact.is_computed and all(
+            slot.working and _is_back(slot.working) and slot.history.lost_at is None for slot in slots
+        )
+
     def tick(self) -> None:
         for slot in self._roster.slots:
             if slot.successor:

@@ -29,8 +29,11 @@ _PROBATION_S = 120.0  # an emptied host cannot show that it is still slow
 _REMEMBERED_S = 600.0  # nor one with less work how much it could bear
 
 
-def review(hosts: list[Host], now_s: float) -> None:
-    """Judge one supplier's hosts against each other. Call it every second."""
+def review(hosts: list[Host], now_s: float, is_overloaded: bool = False) -> None:
+    """Judge one supplier's hosts against each other. Call it every second.
+
+    A broker that `is_overloaded` moves copies only off slow hosts, as each move adds to its load.
+    """
     for host in hosts:
         host.rival_cores = 0.0
     hosts = [host for host in hosts if host.reachable and not host.load.draining]
@@ -51,7 +54,7 @@ def review(hosts: list[Host], now_s: float) -> None:
             host.slow_until_s, host.slow_wait_s = now_s + _PROBATION_S, max(host.slow_wait_s, _wait_s(host))
             spare_cores = sum(_spare_cores(each, now_s) for each in _takers(host, hosts, now_s))
             is_due |= spare_cores > 2 * _done_cores(host)  # with room for all, none waits for its round
-        if is_due:
+        if is_due and (host.slow_until_s > now_s or not is_overloaded):
             host.rival_cores, host.relieved_s = sum(each.offer.cores for each in lagging), now_s
             host.borne_cores = _done_cores(host) if _wait_s(host) >= _FULL_WAIT_S else host.offer.cores
             note_leaving(host)

@@ -346,6 +346,8 @@ class Scouting:
     # Measuring
 
     def tick(self) -> None:
+        if self._try:
+            self._tries.note_tick(self._try, self._clock.now_s)
         for member in self._all:
             member.note_trip()
         now_s, front, copies, progress = self._clock.now_s, self._front(), self._copies(), self._progress
@@ -374,7 +376,7 @@ class Scouting:
 
     def _may_try(self, is_resumed: bool) -> bool:
         if self._job.batch_runs > 1:
-            self._try = Try() if is_resumed else self._tries.begin(self._clock.now_s)
+            self._try = Try(self._clock.now_s) if is_resumed else self._tries.begin(self._clock.now_s)
             self._waits_to_try = not self._try
         return not self._waits_to_try
 
@@ -391,7 +393,7 @@ class Scouting:
         if last.cut_to is not None:  # then it could not have proven more than that
             passes *= min(last.cut_to / self.window.steps, 1.0) if self.window.steps else 0.0
         one.note_round(last.steps / self._plain_steps, passes, spent_s, self._plain_cpu_s)
-        self._tries.note_round(one, self._clock.now_s)
+        one.round_s = self._clock.now_s
         if one.has_paid and not had_paid:
             self._tries.note_success()
         if one.is_spent:

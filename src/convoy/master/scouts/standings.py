@@ -7,7 +7,7 @@ brokers need not tell each other anything.
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from convoy.master.scouts.tries import Tries
+from convoy.master.scouts.tries import Tries, Unproven
 from convoy.wire.formats.records import Job
 
 _PERIOD_S = 1.0
@@ -29,12 +29,13 @@ class Standings:
     def __init__(self) -> None:
         self._last, self._this, self._began_s = _Period(), _Period(), 0.0
         self._last_runs: set[str] = set()
+        self._turns = Unproven()
         self._tries: dict[tuple[str, bool], Tries] = {}  # the last used come last
 
     def tries(self, job: Job, is_doubted: bool) -> Tries:
         """Of the loops of this run's batch that are doubted alike."""
         key = job.batch, is_doubted
-        self._tries[key] = tries = self._tries.pop(key, None) or Tries(is_doubted)
+        self._tries[key] = tries = self._tries.pop(key, None) or Tries(is_doubted, self._turns)
         if len(self._tries) > _KEPT_BATCHES:
             del self._tries[next(iter(self._tries))]
         return tries

@@ -1,7 +1,8 @@
 """Whether scouts pay in a batch, and which of its loops may try them. See journal/scouts-must-pay.md.
 
 A try costs as much CPU as thousands of plain steps. So where scouts are not known to pay, a broker lets one
-of a batch's loops try at a time, and ever more rarely. Once they have paid, all may.
+of a batch's loops try at a time, and ever more rarely, and only a few of all its batches'. Once they have
+paid, more may.
 """
 
 from math import inf
@@ -24,15 +25,18 @@ _TELLING_PASSES = 48
 _LOSS_SHARE = 0.03  # of the CPU of the batch's plain steps, that tries may lose beyond the first
 _FAILURES_A_SUCCESS = 4  # all may try while there are fewer
 _FIRST_GAP_S, _MOST_GAP_S = 8.0, 600.0
-_SILENCE_S = 3.0  # after which the loop that had its turn counts as gone
+_SILENCE_S = 3.0  # with no tick, after which a loop counts as gone...
+_STUCK_S = 60.0  # ...and with no round. Under load one takes seconds, and more tries would lengthen it
+_MOST_TURNS = 2  # of all a broker's batches
 
 
 class Try:
     """One loop's spell with scouts, counted in passes of its slowest group. So load does not change it."""
 
-    def __init__(self) -> None:
+    def __init__(self, now_s: float = 0.0) -> None:
         self.has_paid = False
         self.cpu_s = 0.0
+        self.round_s = now_s  # when it began, or its last round did
         self._credit, self._passes, self._earned = _FIRST_CREDIT, 0.0, 0.0
         self._lately_s = self._lately_plain_s = 0.0
 
@@ -58,47 +62,79 @@ class Try:
         self.has_paid |= is_telling and self._credit >= _FIRST_CREDIT
 
 
+class Unproven:
+    """Some tries that are under way, and have not paid yet."""
+
+    def __init__(self) -> None:
+        self._until_s: dict[Try, float] = {}
+
+    def count(self, now_s: float) -> int:
+        self._until_s = {
+            one: at_s for one, at_s in self._until_s.items() if now_s < at_s and not one.has_paid
+        }
+        return len(self._until_s)
+
+    def add(self, one: Try, now_s: float) -> None:
+        self._until_s[one] = min(now_s + _SILENCE_S, one.round_s + _STUCK_S)
+
+    def discard(self, one: Try) -> None:
+        self._until_s.pop(one, None)
+
+
 class Tries:
     """Those of one batch's loops on one broker."""
 
-    def __init__(self, is_doubted: bool) -> None:
-        """`is_doubted`: not even at first may all try."""
+    def __init__(self, is_doubted: bool, turns: Unproven | None = None) -> None:
+        """`is_doubted`: not even at first may all try. The `turns` are of all the broker's batches."""
         self._is_doubted = is_doubted
+        self._turns = turns or Unproven()
+        self._doubted = Unproven()  # these count as failures meanwhile, so one success lets only a few try
         self._successes = self._failures = 0
         self._allowance_s = 0.0  # of CPU
         self._turn: Try | None = None
         self._next_s, self._gap_s = -inf, _FIRST_GAP_S
 
-    @property
-    def is_open(self) -> bool:
+    def _is_open(self, pending: int = 0) -> bool:
         if not (self._successes or self._failures):
             return not self._is_doubted
-        return self._failures < _FAILURES_A_SUCCESS * self._successes
+        return self._failures + pending < _FAILURES_A_SUCCESS * self._successes
 
     def add_loop(self, plain_cpu_s: float) -> None:
         self._allowance_s += _LOSS_SHARE * plain_cpu_s
 
     def begin(self, now_s: float) -> Try | None:
         """None unless a loop may try now."""
-        if self.is_open:
-            return Try()
-        if now_s < self._next_s or (self._failures and self._allowance_s < 0):
+        one = Try(now_s)
+        if self._is_open():
+            if not self._is_open(self._doubted.count(now_s)):
+                return None
+        elif now_s < self._next_s or (self._failures and self._allowance_s < 0):
             return None
-        self._turn, self._next_s = Try(), now_s + _SILENCE_S
-        return self._turn
+        elif self._turns.count(now_s) < _MOST_TURNS:
+            self._turn = one
+        else:
+            return None
+        self.note_tick(one, now_s)
+        return one
 
     def has_turn(self, one: Try) -> bool:
         return one is self._turn and not one.has_paid
 
-    def note_round(self, one: Try, now_s: float) -> None:
+    def note_tick(self, one: Try, now_s: float) -> None:
+        """Its loop is still there."""
+        if self._is_doubted and not one.has_paid:
+            self._doubted.add(one, now_s)
         if self.has_turn(one):
-            self._next_s = now_s + _SILENCE_S
+            self._turns.add(one, now_s)
+            self._next_s = min(now_s + _SILENCE_S, one.round_s + _STUCK_S)
 
     def note_success(self) -> None:
         self._successes += 1
         self._gap_s = _FIRST_GAP_S
 
     def end(self, one: Try, now_s: float) -> None:
+        self._doubted.discard(one)
+        self._turns.discard(one)
         if not one.is_losing:
             return
         self._failures += 1
