@@ -71,8 +71,10 @@ def test_a_broker_gets_no_runs_until_every_host_has_dialled_it_again():
 
 
 @pytest.mark.parametrize("another_dies", [False, True])
-def test_a_returning_broker_is_not_swamped_while_elections_are_slow(another_dies):
+def test_a_returning_broker_is_not_swamped_while_elections_are_slow(monkeypatch, another_dies):
     """Runs that are between two masters show in nobody's count, and must not make every broker a giver."""
+    # Its commits take up to 0.5 s by lot, so a few long ones in a row would rightly make it give all away.
+    monkeypatch.setattr("convoy.broker.upkeep.slowness._SLOW_COMMIT_S", 1.0)
     cluster = Cluster(brokers=8)
     cluster.submit([ring(10_000)] * 96)
     cluster.run(4)
