@@ -1,11 +1,11 @@
-# 5342: Pure units in one loop replay from step 0 (open)
+# 5342: Pure units in one loop replayed from step 0
 
 **Found** by a tester of the core.
 
-**How it shows.** Two pure units of one supplier need a process each, and are in a loop. After a pause at step 6,645, both replay from step 0. In a chain they go on from their images.
+**How it showed.** Two pure units of one supplier need a process each, and are in a loop. After a pause at step 6,645, both replayed from step 0. In a chain they went on from their images.
 
-**Cause.** `SplitGroup.purity_problem` is a constant.
+**Cause.** `SplitGroup.purity_problem` was a constant.
 
-**Fix.** None yet. It should follow its parts.
+**Fix.** It follows its units. Each one's image is checked as any pure image is, and the rows that they pass to each other are in the group's.
 
-**Test.** `test_their_group_is_pure`, which is expected to fail.
+**Test.** `tests/fmi/runner/test_purity_of_split_groups.py`.

@@ -77,7 +77,6 @@ class SplitGroup:
 
     scouts_off = "its models need a process each, and a scout is a copy of one"
     awaited_scout = untroubled_scout = None
-    purity_problem = "its models need a process each"
 
     def __init__(
         self,
@@ -109,6 +108,12 @@ class SplitGroup:
         self._depth = max([1, *(schedule.history_steps - 1 for schedule in inside)])
         self._row_bytes = spec.output_cells * CELL_BYTES
         self._history = bytearray(self._row_bytes)  # a ring of the last rows, which grows to its depth
+
+    @property
+    def purity_problem(self) -> str | None:
+        """The first of its units'. All else of its state is their last rows, which its images have too."""
+        problems = (g.purity_problem if isinstance(g, Group) else "it is open" for g, *_ in self._parts)
+        return next(filter(None, problems), None)
 
     @property
     def has_ended(self) -> bool:
