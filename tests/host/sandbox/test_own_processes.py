@@ -181,12 +181,12 @@ def test_such_a_groups_snapshot_serves_only_its_second_copy(lab, seats):
     run = lab.submit(lab.scenario("run", pair("m") | {"c": "sharer"}, wires, step=0.01, stop=500))
     assert lab.wait(run, lambda _: any(find(lab.dir / "vaults", "snapshots/*/*.whole")))["state"] == "running"
     burning.unlink()
-    lab.wait(run, lambda status: status["saved_step" if seats else "computed_step"] > 40_000, seconds=300)
+    lab.wait(run, lambda status: status["saved_step" if seats else "computed_step"] > 40_000)
     lab.fleet("kill", "s-1")
     gate.unlink()
     lab.fleet("start", "s-1")
+    status = lab.wait(run, seconds=300)  # it replays 40,000 steps of three processes, twice
     assert lab.columns(run) == lab.reference()
-    status = lab.status(run)
     assert {each["from_step"] > 0 and not each["stood_in"] for each in status["recoveries"]} == {False}
     assert "unfaithful" not in str(status["notes"])
     assert restored_steps(lab.dir, run, "a") or not seats  # a lone instance replays twice: bug 4160

@@ -36,8 +36,8 @@ Choice = bool | Names  # all models, none, or those named
 TEXT_BYTES = 256
 _MOST_SERVERS = 256
 _HOST_PATTERN = re.compile(r"[a-z0-9_.*-]*[a-z][a-z0-9_.*-]*")
-# In `credentials`: what the vault held at the upgrade to 0.6.0. A host that is newer has an empty one.
 FORMER_CLUSTERS = "former-clusters"  # in the credentials: a file for each that `host move` has left
+# In `credentials`: what the vault held at the upgrade to 0.6.0. A host that is newer has an empty one.
 INHERITED_FILE = "vault-inherited"
 DEPLOYED_FILE = "deployed"  # among credentials that a rebuilt machine gets again
 NO_VAULT_SECRET = (
