@@ -108,6 +108,7 @@ def test_a_circuit_takes_nothing_but_the_rows_that_are_due_from_each_host(monkey
             tried.append(message)
         soundly(host, message, now_s)
 
+    monkeypatch.setattr(Host, "is_open", True)  # so that late rows are not due
     world, scenario, random, tried = world_of(), toys.ring(SUPPLIERS, 600), Random(1), []
     board, soundly = world.masters.switchboard, world.masters.receive
     monkeypatch.setattr(world.masters, "receive", receive)
@@ -240,3 +241,18 @@ def test_a_broker_that_lags_hurries_only_for_trouble_that_holds_up_steps(monkeyp
     assert least <= len(reviews) <= most
     world.until(lambda: log.status().state == "finished")
     assert log.rows() == toys.lockstep(toys.ring(SUPPLIERS, 1500))
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_late_rows_recall_a_loop_only_if_a_model_could_feel_the_wait(monkeypatch, is_open):  # bug 5542
+    monkeypatch.setattr(Host, "is_open", is_open)
+    world, renewals = world_of(round_trip_s=0.7), []
+    log = lent(world, toys.ring(SUPPLIERS, 40))
+    world.run(8)
+    monkeypatch.setattr(
+        Run, "renew_circuits", lambda run, real=Run.renew_circuits: renewals.append(real(run))
+    )
+    world.run(7)
+    assert len(renewals) > 20 if is_open else not renewals
+    world.finish()
+    assert log.rows() == toys.lockstep(toys.ring(SUPPLIERS, 40))

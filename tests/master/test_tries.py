@@ -136,3 +136,10 @@ def test_exports_on_slow_hosts_still_try_one_at_a_time(monkeypatch):  # bug 5542
     world, logs = batch(6, 10_000, BARELY_HELPED, are_exports=True)
     world.run(20)
     assert reasons(logs).count(WAITS) == 5
+
+
+def test_on_an_overloaded_broker_exports_try_one_at_a_time_even_after_a_success():  # bug 5542
+    turns = Unproven()
+    batches = [Tries(True, turns) for _ in range(3)]
+    batches[0].note_success()
+    assert sum(bool(tries.begin(1.0, is_overloaded=True)) for tries in batches * 10) == 1

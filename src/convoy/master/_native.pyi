@@ -76,25 +76,23 @@ class Circuit:
         self,
         run_id: str,
         layout: tuple[tuple[Rows, Wiring, tuple[tuple[int, Schedule], ...], tuple[int, ...], int], ...],
-        longest_gap_s: float,
         /,
     ) -> None:
-        """For each group: its rows and wiring, whom it reads, who reads it, and its most steps under way.
-
-        It takes no rows that come more than `longest_gap_s` after their group's last.
-        """
+        """For each group: its rows and wiring, whom it reads, who reads it, and its most steps under way."""
 
     def open(
         self,
         last_step: int,
         states: list[tuple[str, str, int, int, int, int, bool, int, int, float]],
         wave: Wave | None,
+        longest_gap_s: float,
         /,
     ) -> None:
         """For each group: its copy, host and turn; the last step that it has given, has been sent, and may
         be sent; whether it is pure; the last two steps of its Inputs; and when its last rows came.
 
         The run falls due once a group has given `last_step`, or would have too many steps under way.
+        It takes no rows that come more than `longest_gap_s` after their group's last.
         """
 
     def close(self) -> list[tuple[int, float, int, float, tuple[tuple[int, int, int | None], ...]]]:

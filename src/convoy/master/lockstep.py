@@ -3,12 +3,13 @@
 A lent loop is a *circuit*: native/circuit.c takes its groups' rows and sends the inputs that those allow,
 up to limits that are set here. The rest of the master sees none of that until the loop is recalled, a few
 times a second or at any unusual message. Each group's steps then reach it as one block, which the exact
-core checks like any other. Late rows are unusual, and each message keeps the time at which it came, so a loan
-hides no wait from `ageing`. So a circuit can cost time, but cannot make a wrong row.
-See journal/convoys.md.
+core checks like any other. Late rows are unusual where a model could notice the wait, and each message keeps
+the time at which it came, so a loan hides nothing from `ageing`. So a circuit can cost time, but cannot make
+a wrong row. See journal/convoys.md.
 """
 
 from collections import deque
+from math import inf
 
 from convoy.master import slack
 from convoy.master._native import Circuit
@@ -63,6 +64,8 @@ class Lockstep:
             states.append(
                 (*who, *steps, _passes_for_pure(copy), *told, now_s if heard_s is None else heard_s)
             )
+        # On an overloaded broker all rows are late, and a recall for each would keep them so.
+        feels_waits = any(c.apart_s or (c.slot.second and c.slot.second.apart_s) for c in copies)
         circuit = self._circuits.get(stage) or self._circuits.setdefault(stage, self._circuit(stage))
         trips_s, steps_s = [c.host.least_trip_s for c in copies], [c.slot.step_cost_s for c in copies]
         wave = (
@@ -70,7 +73,7 @@ class Lockstep:
             if slack.suits_waves(trips_s, steps_s)
             else None
         )
-        circuit.open(last_step, states, wave)
+        circuit.open(last_step, states, wave, ageing.PROMPT_S if feels_waits else inf)
         self.lent[stage] = copies
         for index, (copy, patience_s) in enumerate(
             zip(copies, self._patience_s(stage, copies, now_s), strict=True)
@@ -99,7 +102,7 @@ class Lockstep:
             )
             for marks, wires in zip(stage.groups, slack.wires_of(stage), strict=True)
         )
-        return Circuit(self._job.id, layout, ageing.PROMPT_S)
+        return Circuit(self._job.id, layout)
 
     def puts_off(self, copy: Copy, message: FromCopy, now_s: float) -> bool:
         """Keeps the message until the next recall, if nothing waits for it."""

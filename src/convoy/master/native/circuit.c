@@ -171,7 +171,7 @@ static PyObject *route(PyObject *module, PyObject *args) {
 
 static PyObject *circuit_open(Circuit *circuit, PyObject *args) {
     PyObject *states, *wave;
-    if (!PyArg_ParseTuple(args, "LO!O", &circuit->last_step, &PyList_Type, &states, &wave)) return NULL;
+    if (!PyArg_ParseTuple(args, "LO!Od", &circuit->last_step, &PyList_Type, &states, &wave, &circuit->longest_gap_s)) return NULL;
     if (circuit->is_open || PyList_GET_SIZE(states) != circuit->member_count) return refuse(NULL, "it cannot be opened so");
     wave = Py_IS_TYPE(wave, &WaveType) ? wave : NULL;
     for (Size i = 0; wave != (PyObject *)circuit->wave && i < circuit->member_count; i++)
@@ -232,11 +232,10 @@ static bool lay_out(Circuit *circuit, Member *member, PyObject *layout) {
 
 static PyObject *circuit_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     PyObject *run, *layout;
-    double longest_gap_s;
-    if (!PyArg_ParseTuple(args, "UO!d", &run, &PyTuple_Type, &layout, &longest_gap_s)) return NULL;
+    if (!PyArg_ParseTuple(args, "UO!", &run, &PyTuple_Type, &layout)) return NULL;
     Circuit *circuit = (Circuit *)type->tp_alloc(type, 0);
     if (!circuit) return NULL;
-    circuit->run = Py_NewRef(run), circuit->layout = Py_NewRef(layout), circuit->longest_gap_s = longest_gap_s;
+    circuit->run = Py_NewRef(run), circuit->layout = Py_NewRef(layout);
     bool ok = (circuit->members = PyMem_Calloc(PyTuple_GET_SIZE(layout) + 1, sizeof(Member))) || PyErr_NoMemory();
     if (ok) circuit->member_count = PyTuple_GET_SIZE(layout);
     for (Size i = 0; ok && i < circuit->member_count; i++) ok = lay_out(circuit, circuit->members + i, PyTuple_GET_ITEM(layout, i));

@@ -376,7 +376,8 @@ class Scouting:
 
     def _may_try(self, is_resumed: bool) -> bool:
         if self._job.batch_runs > 1:
-            self._try = Try(self._clock.now_s) if is_resumed else self._tries.begin(self._clock.now_s)
+            now_s, is_overloaded = self._clock.now_s, self._clock.is_overloaded
+            self._try = Try(now_s) if is_resumed else self._tries.begin(now_s, is_overloaded)
             self._waits_to_try = not self._try
         return not self._waits_to_try
 

@@ -102,15 +102,15 @@ class Tries:
     def add_loop(self, plain_cpu_s: float) -> None:
         self._allowance_s += _LOSS_SHARE * plain_cpu_s
 
-    def begin(self, now_s: float) -> Try | None:
-        """None unless a loop may try now."""
+    def begin(self, now_s: float, is_overloaded: bool = False) -> Try | None:
+        """None unless a loop may try now. A broker that `is_overloaded` lets doubted ones only take turns."""
         one = Try(now_s)
-        if self._is_open():
+        if self._is_open() and not (self._is_doubted and is_overloaded):
             if not self._is_open(self._doubted.count(now_s)):
                 return None
         elif now_s < self._next_s or (self._failures and self._allowance_s < 0):
             return None
-        elif self._turns.count(now_s) < _MOST_TURNS:
+        elif self._turns.count(now_s) < (1 if is_overloaded else _MOST_TURNS):
             self._turn = one
         else:
             return None
