@@ -23,6 +23,7 @@ from convoy.broker.cluster.sign_outs import DirectorySignOuts
 from convoy.broker.directory.kept_list import KeptList
 from convoy.broker.directory.state import Directory
 from convoy.broker.gc_schedule import Collector
+from convoy.broker.home import Home
 from convoy.broker.inbox import Inbox
 from convoy.broker.judge_driver import JudgeDriver
 from convoy.broker.known_keys import KnownKeys
@@ -30,7 +31,6 @@ from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
 from convoy.broker.monitoring import Monitor
 from convoy.broker.resolver_driver import Resolvers
 from convoy.broker.restore import receipts
-from convoy.broker.restore.home import Home
 from convoy.broker.restore.standing import Standing, dismissal
 from convoy.broker.storage import damage
 from convoy.broker.storage.disk_driver import DiskDriver

@@ -80,6 +80,20 @@ def test_silence_leaves_a_note_only_if_it_lasts(folders, answers, said):  # bug 
     assert [note[:12] for note in status.notes if "build" in note] == said
 
 
+def test_a_run_whose_builds_are_being_confirmed_names_the_silent_supplier(folders):  # bug 5602
+    cluster = Cluster(hosts=2)
+    folders.update({"ash-1": None, "ash-2": None})
+    _, _, runs = submitted(cluster)
+    cluster.run(5)
+    asked_s = cluster.now_s
+    for status in cluster.status(runs):
+        assert (status.state, status.saved_step, status.waiting_for) == ("stalled", -1, ["ash"])
+        assert "a host of ash/toy" in status.notes[-1]
+    assert cluster.now_s - asked_s < 1
+    folders.clear()
+    assert not any("ash/toy" in " ".join(status.notes) for status in cluster.finish(runs))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5601: only silent hosts are asked again")
 def test_a_file_that_was_replaced_while_its_supplier_was_away_is_noticed_later(folders):
     cluster = Cluster(hosts=1)

@@ -71,6 +71,7 @@ class History:
     batches: dict[str, Known] = field(default_factory=dict)
     closings: dict[str, dict[Shared, None]] = field(default_factory=dict)  # by supplier
     marks: set[str] = field(default_factory=set)  # see `keep_marks`. With its tombstones
+    addresses: dict[str, str] = field(default_factory=dict)  # of the brokers that were added or moved
     has_gaps: bool = False  # records that are intact in no store
 
 
@@ -114,6 +115,7 @@ def _replay(replicas: Replicas, branch: Replica) -> History:
                 case Cancelled() as entry if index <= saved:
                     known(entry.batch).cancellations.setdefault(entry.index, entry.act)
     note_closings()
+    history.addresses = {name: each.address for name, each in directory.brokers.items() if each.address}
     ranks, history.marks = directory.ranks(), directory.keep_marks.all | directory.tombstones
     for name, each in history.batches.items():
         each.kept, each.paused = directory.kept.get(name), directory.pauses.get(name)

@@ -45,8 +45,11 @@ def _files(folder: Path, seen: set[Path]) -> Iterator[Path]:
 class OldStore:
     """Whatever is damaged in it counts as missing."""
 
-    def __init__(self, path: Path, scratch: Path, held: ExitStack) -> None:
-        """It stays open until `held` is closed, and no broker can start on it meanwhile."""
+    def __init__(self, path: Path, scratch: Path | None, held: ExitStack) -> None:
+        """It stays open until `held` is closed, and no broker can start on it meanwhile.
+
+        Only the store's own broker gives no `scratch`, as SQLite may then write its index beside the store.
+        """
         self.name = str(path)
         self.is_damaged = False  # as far as it has been read
         folder = os.open(path.parent, os.O_RDONLY)
@@ -61,9 +64,11 @@ class OldStore:
             if path.name == _NAMES[0]:
                 sqlite_store.refuse_mixed_files(path.parent)
             # Its broker did not stop cleanly. To read the newest commits, SQLite has to write beside them.
-            copy = Path(held.enter_context(tempfile.TemporaryDirectory(dir=scratch)), path.name)
-            copyfile(wal, f"{copy}-wal")
-            address = copyfile(path, copy).absolute().as_uri()
+            address = f"{path.absolute().as_uri()}?mode=ro"
+            if scratch:
+                copy = Path(held.enter_context(tempfile.TemporaryDirectory(dir=scratch)), path.name)
+                copyfile(wal, f"{copy}-wal")
+                address = copyfile(path, copy).absolute().as_uri()
         self._database = held.enter_context(closing(sqlite3.connect(address, uri=True)))
         self._query("PRAGMA writable_schema = ON")  # or SQLite reads nothing of a file that is cut short
         for (version,) in self._query("PRAGMA user_version"):

@@ -68,8 +68,11 @@ class CurrentBuilds:
                 sight.outdated.append(model)
         return sight
 
-    async def settled(self, job: Job, is_wanted: Callable[[], bool]) -> Job | None:
-        """With no `unheard` models, and with a note on each that needs one. None once it is not wanted."""
+    async def settled(self, job: Job, is_wanted: Callable[[], bool], silent: list[str]) -> Job | None:
+        """With no `unheard` models, and with a note on each that needs one. None once it is not wanted.
+
+        Meanwhile it keeps in `silent` the models that it has asked about in vain.
+        """
         tasks, notes = self._cluster.tasks, list(job.plan.stated.builds)
         builds = {f"{supplier}/{unit.model}": unit.sha256 for supplier, unit in job.plan.unit_specs()}
         left, until_s = {model: builds[model] for model in job.unheard}, tasks.now_s + _START_PATIENCE_S
@@ -79,6 +82,7 @@ class CurrentBuilds:
                 build_remarks.replaced(model, builds[model], "as the run began") for model in sight.outdated
             )
             if left := {model: builds[model] for model in (*sight.unheard, *sight.unhosted)}:
+                silent[:] = left
                 await tasks.sleep(_AGAIN_S)
             if not is_wanted():
                 return None

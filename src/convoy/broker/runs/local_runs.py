@@ -59,6 +59,7 @@ class LocalRuns:
         self.inherited_steps: dict[str, int] = {}  # of runs taken over, until they save a later one
         self.ended_lately: deque[str] = deque(maxlen=_MOST_ENDS)  # under this master, until they are told
         self.stands_back = False  # its directory is out of date, so it begins to lead no run
+        self.confirming: dict[str, list[str]] = {}  # runs whose builds are asked about: the silent models
         self.room = MemoryBudget()
         self.room.shares = cluster.masters.shares
         self.tables = TableStore(cluster)
@@ -96,6 +97,7 @@ class LocalRuns:
     def deposed(self, run: str) -> None:
         self.epochs.pop(run, None)
         self.branches.waiting.pop(run, None)
+        self.confirming.pop(run, None)
         self._empty.filling.discard(run)
         self._ending.discard(run)
         self._pause_indexes.pop(run, None)
@@ -341,20 +343,22 @@ class LocalRuns:
             is_held = self._directory.cancellation(run) or self._is_paused(run)
             return self._is_ours(*term) and not (is_held or any(map(self._cluster.is_absent, suppliers)))
 
-        async def ask() -> None:
+        async def ask(silent: list[str]) -> None:
             try:
-                if settled := await self._builds.settled(job, is_wanted):
+                if settled := await self._builds.settled(job, is_wanted, silent):
                     mark = self._job_marks[run] = max(self._logs.last_mark(run, Kind.JOB), 0) + 1
                     self._logs.append(run, Kind.JOB, mark, msgspec.msgpack.encode(settled))
             finally:
                 del self._awaiting[term]
+                if self.confirming.get(run) is silent:  # and not that of a later epoch
+                    del self.confirming[run]
                 self._look_at([run])
 
         if absent := frozenset(filter(self._cluster.is_absent, suppliers)):
             self.room.rest(run, self._is_new(run), Rest(absent))
         else:
-            self._awaiting[term] = []
-            self._tasks.spawn(ask())
+            self._awaiting[term], self.confirming[run] = [], []
+            self._tasks.spawn(ask(self.confirming[run]))
 
     def _is_new(self, run: str) -> bool:
         return all(self._logs.last_mark(run, kind) < 0 for kind in (Kind.ROWS, Kind.PLACES))

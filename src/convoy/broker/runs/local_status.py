@@ -32,8 +32,7 @@ class Reporter:
         await self._held.looked_at(runs)
         if question.cancel:
             await self._held.cancel([run for run in runs if run in self._held.led])
-        in_hand = self._held.led, self._held.room.waiting, self._held.branches.waiting
-        ours = [run for run in runs if any(run in each for each in in_hand)]
+        ours = [run for run in runs if run in self._held.led or self._waits_to_be_led(run)]
         proven = await confirmed(self._logs, ours)
         findings = Findings({}, {})
         if question.cancel:
@@ -59,13 +58,22 @@ class Reporter:
         await self._tasks.sliced(runs, _REPORTS_A_SLICE, report)
         return findings
 
+    def _waits_to_be_led(self, run: str) -> bool:
+        held = self._held
+        return run in held.room.waiting or run in held.branches.waiting or run in held.confirming
+
     def _status(self, run: str, brief: bool) -> RunStatus | None:
-        if not (claim := self._held.room.waiting.get(run)) and run not in self._held.branches.waiting:
+        if not self._waits_to_be_led(run):
             return self._masters.status(run, brief)
         if not (status := self._held.saved_status(run)):
             return None
         status.master, status.units = self._name, {} if brief else status.units
-        if not claim:
+        if (silent := self._held.confirming.get(run)) is not None:
+            status.state = "stalled" if silent else "queued"
+            status.waiting_for = sorted({model.partition("/")[0] for model in silent})
+            status.notes += [f"It waits for a host of {m} to say if its build is current." for m in silent]
+            return status
+        if not (claim := self._held.room.waiting.get(run)):
             self._held.branches.describe(status)
             if act := self._directory.pauses.get(status.batch):
                 status.state, status.waiting_for, status.notes = "queued", [], [pause_note(act, status.batch)]

@@ -13,12 +13,14 @@ import itertools
 import logging
 import secrets
 import socket
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import NoReturn
 
 from convoy.broker.cluster.config import BrokerConfig
-from convoy.errors import Unavailable
+from convoy.broker.recover import old_directory
+from convoy.broker.recover.old_store import OldStore
+from convoy.errors import ConvoyError, Unavailable
 from convoy.text import listed
 from convoy.wire.link.dialer import knock
 from convoy.wire.link.http import Request, Response
@@ -30,6 +32,7 @@ from convoy.wire.trust.key_files import write_secret
 log = logging.getLogger(__name__)
 
 HOME_FILE = "home"
+_STORE = "logs.sqlite"
 _MACHINE_ID = Path("/etc/machine-id")
 _POLL_S = 0.05
 _CALL_AGAIN_S, _QUIET_TRIES = 1.0, 2
@@ -61,12 +64,21 @@ class Home:
             except OSError as error:
                 log.error("cannot write %s, which tells this broker from a copy: %s", path, error.strerror)
 
+    def _address(self) -> str | None:
+        """The newest that the store has for this broker. The founders' list never learns of a move."""
+        config = self._config
+        with suppress(OSError, ConvoyError), ExitStack() as held:  # opening the store will say what is wrong
+            for history in old_directory.read([OldStore(config.data / _STORE, None, held)]):
+                if config.name in history.addresses:
+                    return history.addresses[config.name]
+        return config.brokers[config.name].address if config.name in config.brokers else None
+
     async def await_call(self, stop: asyncio.Event) -> None:
         """Returns at once at home. Elsewhere it returns when it has been dialled, or `stop` is set."""
         config, notes = self._config, self._notes()
         if any(note not in (self._here, b"") for note in notes.values()):
             doubt = "last ran on another machine or in another folder"
-        elif not (notes or config.is_recovered) and (config.data / "logs.sqlite").exists():
+        elif not (notes or config.is_recovered) and (config.data / _STORE).exists():
             doubt = "has a store that does not say where it last ran, and has not been reached at its address"
         else:
             return
@@ -87,9 +99,10 @@ class Home:
                 called.set()
             return Response(503, b"copy\n")
 
-        async def call_itself(address: str) -> None:
+        async def call_itself(address: str | None) -> None:
             for tries in itertools.count(1):
-                await knock(address, Route(config.proxy), secret)
+                if address:
+                    await knock(address, Route(config.proxy), secret)
                 if tries == _QUIET_TRIES:
                     complain()
                 await asyncio.sleep(_CALL_AGAIN_S)
@@ -101,11 +114,11 @@ class Home:
                 why, listed(map(str, self._files)),
             )  # fmt: skip
 
-        if not (own := None if notes else config.brokers.get(config.name)):
+        if notes:
             complain()
         credentials = Credentials.load(self._config.credentials)
         with closing(await listen(self._config.listen, credentials, accept, http, public=self._config.tls)):
-            calling = asyncio.create_task(call_itself(own.address)) if own else None
+            calling = None if notes else asyncio.create_task(call_itself(self._address()))
             while not (called.is_set() or stop.is_set()):
                 await asyncio.sleep(_POLL_S)
             if calling:

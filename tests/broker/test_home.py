@@ -1,13 +1,17 @@
 """A broker tells its own machine and folder from any other."""
 
 import asyncio
-from contextlib import asynccontextmanager, suppress
+import shutil
+from contextlib import asynccontextmanager, closing, suppress
 from types import SimpleNamespace
 
 import pytest
 from support.net import Keys, broker, until
 
-from convoy.broker.restore import home
+from convoy.broker import home
+from convoy.broker.directory.entries import BrokerAdded, Location
+from convoy.broker.recover.new_stores import NewStores
+from convoy.broker.storage.sqlite_store import Disk
 
 
 class Listens(Exception):
@@ -89,3 +93,35 @@ def test_a_store_from_before_the_notes_runs_only_at_its_address(tmp_path, monkey
         await asyncio.wait_for(home.Home(config).await_call(asyncio.Event()), 60)
 
     asyncio.run(start())
+
+
+@pytest.mark.parametrize("was_killed", [False, True])
+@pytest.mark.parametrize(
+    ("name", "address"), [("b1", "third:1"), ("b2", "founded:2"), ("b3", "added:3")]
+)  # bug 5603
+def test_such_a_store_calls_the_newest_address_that_it_has(config, monkeypatch, was_killed, name, address):
+    founders = {"b1": Location("founded:1", "m1"), "b2": Location("founded:2", "m2")}
+    moves = [("b1", "second:1"), ("b3", "added:3"), ("b1", "third:1")]
+    with closing(Disk(name, written := config.data / "written", None)) as disk:
+        disk.open()
+        store = NewStores(founders, 1, {name: disk.commit}, 1)
+        store.finish(BrokerAdded(broker, Location(at, broker)) for broker, at in moves)
+        shutil.copytree(written, killed := config.data / "killed")
+    stop, called = asyncio.Event(), []
+
+    async def listen(*_, **__):
+        return SimpleNamespace(close=lambda: None)
+
+    async def knock(address, *_):
+        called.append(address)
+        stop.set()
+
+    monkeypatch.setattr(home, "listen", listen)
+    monkeypatch.setattr(home, "knock", knock)
+    home.Credentials.load = lambda _: None
+    vars(config).update(
+        name=name, data=killed if was_killed else written, brokers=founders, is_recovered=False, listen="",
+        tls=None, proxy="",
+    )  # fmt: skip
+    asyncio.run(asyncio.wait_for(home.Home(config).await_call(stop), 30))
+    assert called == [address]
