@@ -170,7 +170,7 @@ To look for that hang, we ran 232cc7e7 and d2a991e8 in turn, on 8 of a quiet mac
 | Runners | 1,176, 1,127, 1,244 | 1,204, 1,151, 1,156 |
 
 By the medians, a step costs 17% less CPU, and the fleet makes 7% more steps. **The slowest run gained nothing,** and was slower in two pairs of three, so the night would end no sooner.
-It is now 12 to 14 points behind the mean, where it was 6. We have not traced why.
+It is now 12 to 14 points behind the mean, where it was 6. That was [an error of the measure](many-links.md#the-slowest-run-did-not-lag).
 
 ## What failed, and wrong guesses
 

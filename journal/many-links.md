@@ -20,6 +20,15 @@ A place was sized for 100 steps a second, and these runs take 12. It now counts 
 **That alone made things worse.** On 22 brokers and 43 hosts, 3,600 runs got in, and saved half of what 660 had. The old limit had hidden that tries of scouts feed on their own load ([5542](bugs/5542-tries-of-scouts-fed-on-their-own-load.md)).
 We had tested with `--no-scouts`, or with too few runs to delay a round by 3 s.
 
+One machine shows it, with 130 runs in five batches, default settings, two hosts a supplier, and all three brokers pinned to one core. Two runs of each were checked.
+
+| Once each, from 40 s after submitting | Steps a second | Loops with scouts |
+| --- | --- | --- |
+| With turns that last, and rarer reviews of troubled runs | 108 to 267 | 6, and then 36 |
+| Also late rows stay in the circuit, and an overloaded broker lets one export try | 1,070 to 1,225 | 5 or 6 |
+
+We had taken the tries for the whole cause. The first row showed a second trap, in which each late row recalled its loop.
+
 ## Home hosts
 
 Only a batch's first 512 runs are dealt to hosts, and only for 60 s. Any other went to the emptiest host, so each broker had a few runs on every link.
@@ -36,7 +45,7 @@ Second copies stay spread, so that all hosts share a dead one's work. Their bloc
 
 | Change | Why |
 | --- | --- |
-| The gap follows the batch's runs, and not only the broker's | Each broker made 20 reviews a second however few runs it had. So 44 brokers sent the hosts 12,000 blocks a second for second copies. |
+| The gap follows the batch's runs, and not only the broker's | Each broker made 20 reviews a second however few runs it had. On paper, 44 brokers so sent the hosts 12,000 blocks a second for second copies. |
 | Second copies' rows are heard and saved 0.5 s after the review, with no recall. The longest gap is 5 s, and was 3 | They used to wait for the next review, so rows were saved 3 to 6 s late. Now it is 0.5 to 5.5. |
 | A calm run is not ticked unless a host has become suspect or dialled again | Looking at its 28 copies five times a second was 2% of a broker. |
 | Copies are told of the saved step after they are fed, and not before | Every second copy got an empty message at each review. |
@@ -88,4 +97,4 @@ With 150 runs on 3 brokers, a step's 3.1 ms were these. No part that is left is 
 Waves for far loops would give each link one frame a step for all its runs. With 9 runs a broker that is most of the frames, but CPU is then not short. With 130, frames are already that full. They were not built.
 
 72 runs on 6 brokers and 28 hosts were to be timed three times each, at 6365e0a0 and fc35fe2c, but only two pairs ran. They took 5.5 and 8.7 ms a step before, and 7.0 and 7.3 after, with 10.8 and 12.2 frames against 10.9 and 12.8.
-Up to 18% of the cores was stolen, so **they show no gain,** and could hide a loss. Those runs were all dealt, so home hosts had no part.
+Up to 18% of the cores was stolen, so **they show no gain,** and could hide a loss. A broker's CPU over the runners' was 1.40 and 1.53 before, and 1.18 and 1.21 after. Those runs were all dealt, so home hosts had no part.

@@ -2,7 +2,7 @@
 
 **Found** by the timing of [ten nights on 128 cores](../where-the-time-goes.md#every-row-of-the-target). Hosts let in 660 of 4,000 exact runs.
 
-**Cause.** A host grants places while their cores add up to less than its own. A place is sized for 100 steps a second, and a vehicle's 28 take about 0.13 cores.
+**Cause.** A host grants places while their cores add up to less than its own. A place is sized for 100 steps a second, and a vehicle's 28 take about 0.11 cores.
 In lockstep at 20 to 80 ms it takes 13 steps a second at best. Only a copy that had been idle for 10 s gave any of its place back.
 
 **Fix.** Copies that have stepped for 10 s count together as 1.5 times the CPU that the host measures, but at least an eighth of their places, and never more than those.

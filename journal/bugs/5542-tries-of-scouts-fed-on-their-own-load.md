@@ -13,7 +13,7 @@
 
 **Fix.** A turn lasts while its loop is ticked, or for 60 s after its last round. A broker gives two at a time, over all batches. Exports' tries that have not yet paid count as failures meanwhile, so each success lets four try.
 A broker that lags reviews a lent run about once a second while only a second copy or a move is in trouble. One that lags by 30 ms moves copies only off hosts that are slow or drain, and lets one export try at a time.
-Late rows recall only a loop that has an open copy. Such loops can still fall into that trap.
+Late rows recall only a loop that has an open copy. Such loops [can still fall into that trap](5543-late-rows-of-open-models-keep-a-broker-overloaded.md).
 
 **Cost.** Where scouts do help exports with their own solvers, they reach a batch's runs in a few generations of tries, and not at once. On a broker that lags, a lost second copy may be replaced a second later.
 

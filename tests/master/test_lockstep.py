@@ -243,9 +243,7 @@ def test_a_broker_that_lags_hurries_only_for_trouble_that_holds_up_steps(monkeyp
     assert log.rows() == toys.lockstep(toys.ring(SUPPLIERS, 1500))
 
 
-@pytest.mark.parametrize("is_open", [False, True])
-def test_late_rows_recall_a_loop_only_if_a_model_could_feel_the_wait(monkeypatch, is_open):  # bug 5542
-    monkeypatch.setattr(Host, "is_open", is_open)
+def test_late_rows_do_not_recall_a_loop_whose_models_cannot_feel_the_wait(monkeypatch):  # bug 5542
     world, renewals = world_of(round_trip_s=0.7), []
     log = lent(world, toys.ring(SUPPLIERS, 40))
     world.run(8)
@@ -253,6 +251,19 @@ def test_late_rows_recall_a_loop_only_if_a_model_could_feel_the_wait(monkeypatch
         Run, "renew_circuits", lambda run, real=Run.renew_circuits: renewals.append(real(run))
     )
     world.run(7)
-    assert len(renewals) > 20 if is_open else not renewals
+    assert not renewals
     world.finish()
     assert log.rows() == toys.lockstep(toys.ring(SUPPLIERS, 40))
+
+
+@pytest.mark.xfail(reason="bug 5543: each late row of a loop with an open model recalls it", strict=True)
+def test_a_slow_loop_of_open_models_is_not_lent_again_for_each_row(monkeypatch):
+    monkeypatch.setattr(Host, "is_open", True)
+    world, renewals = world_of(round_trip_s=0.7), []
+    lent(world, toys.ring(SUPPLIERS, 40))
+    world.run(8)
+    monkeypatch.setattr(
+        Run, "renew_circuits", lambda run, real=Run.renew_circuits: renewals.append(real(run))
+    )
+    world.run(7)
+    assert len(renewals) <= 10, "one for each step"
