@@ -57,6 +57,30 @@ On a fleet, each against the step before it, once:
 
 So the deeper window alone only moves CPU from brokers to scouts.
 
+## All together
+
+| Side by side, on three new seeds | Before | After |
+| --- | --- | --- |
+| CPU a step, µs | 1,125, 1,214, 1,021 | 1,048, 1,055, 938 |
+| ...of which brokers | 237, 254, 196 | 206, 199, 173 |
+| ...agents and drivers | 339, 369, 303 | 273, 269, 243 |
+| ...scouts | 469, 502, 442 | 491, 509, 451 |
+| Steps a second | 2,767, 2,598, 2,993 | 3,026, 3,105, 3,055 |
+
+`python -m bench night --example hard --runs 50 --steps 22000 --brokers 6 --seed 66301` ran in turn on a quiet machine of 32 cores, and every result equalled the reference.
+Other changes lie between the two commits too. Such short runs have the longest gap only for their last third.
+
+| | e5c485b0 | 44a038be |
+| --- | --- | --- |
+| The batch, s | 51.2, 51.6, 47.4 | 46.2, 45.3, 47.2 |
+| CPU of brokers, s | 206, 189, 184 | 175, 165, 164 |
+| Of agents | 145, 135, 130 | 123, 114, 114 |
+| Of workers | 920, 886, 887 | 837, 835, 836 |
+| GB on suppliers' links | 1.54 | 1.61 |
+| A broker's memory, MB | 142 | 167 to 172 |
+
+**So the gain is about a tenth, where the aim needs two thirds.** By `py-spy`, over half of a broker is now native code whose work grows with the window: solving, taking answers and packing.
+
 ## What lost
 
 | Option | Result |
