@@ -1,11 +1,17 @@
 """What another model or signal changes behind an inherited plain number. Each remedy is tried."""
 
+from contextlib import nullcontext
+
 import pytest
+from support import tiny
 from support.scenario import interface
 
+from convoy.client.results.selection import Selection
 from convoy.errors import Refused
+from convoy.reference.results import reference_results
 from convoy.scenario.model.interface import Variable
 from convoy.scenario.read.file import load_all
+from convoy.scenario.resolve.cases import Cases
 from convoy.scenario.resolve.resolver import resolve_all
 
 
@@ -21,6 +27,8 @@ def pack(name, t, power):
 PACKS = [pack("old", "degC", "kW"), pack("alike", "degC", "kW"), pack("new", "K", "W")]
 CAR = 'step = 1\nstop = 9\nunits.a.model = "ash/old"\nunits.p.model = "ash/old"\n'
 WIRE = 'connections = [{{ from = "{}", to = "{}"{} }}]'
+ROUNDED = WIRE.format("a.heat", "p.load", ", convert = true")
+DIP = 'events = [{ name = "e", input = "p.load", at = 1, set = 5 }]'
 PLAIN = {  # what the base says, and how a layer gives it again
     'checks.c = { signal = "p.t", min = 0 }': "checks.c.min=273.15",
     'checks.c = { signal = "p.p", minus = "a.p", max = 1 }': "checks.c.max=1000",
@@ -32,6 +40,9 @@ PLAIN = {  # what the base says, and how a layer gives it again
     WIRE.format("p.p", "a.u", ", factor = 1000"): 'connections."a.u".factor=1',
     WIRE.format("p.p", "a.u", ""): 'connections."a.u".factor=0.001',
     WIRE.format("a.heat", "p.load", ", factor = 0.001"): 'connections."p.load".factor=1',
+    ROUNDED.replace("true", "true, resolution = 0.5"): 'connections."p.load".resolution=500',  # bug 5606
+    ROUNDED + '\nresolutions."*.load" = 0.5': 'resolutions."*.load"=500',
+    ROUNDED + '\ntuning."p.load".resolution = 0.5': 'tuning."p.load".resolution=500',
 }
 RIGHT_FOR_ANY = [
     'checks.c = { signal = "p.t", min = "0 degC" }',
@@ -45,10 +56,14 @@ RIGHT_FOR_ANY = [
 
 @pytest.fixture
 def plans(tmp_path):
-    def read(base, variant, *sets, models=PACKS):
+    def read(base, variant, *sets, models=PACKS, as_a_broker=False):
         (tmp_path / "car.toml").write_text(CAR + base)
         (tmp_path / "night.toml").write_text(f'base = "car.toml"\n{variant}')
-        return resolve_all(load_all([tmp_path / "night.toml"], sets), models)
+        scenarios = load_all([tmp_path / "night.toml"], sets)
+        if not as_a_broker:
+            return resolve_all(scenarios, models)
+        cases = Cases(lambda each: (resolve_all([each], models)[0], models))
+        return [cases.plan(each, (), lambda each=each: each) for each in scenarios]
 
     return read
 
@@ -90,3 +105,67 @@ def test_a_plain_limit_does_not_pass_between_a_signal_and_an_expression(plans): 
     with pytest.raises(Refused, match="give min again"):
         plans(base, "", change)
     assert plans(base, "", change, "checks.c.min=5000")
+
+
+def test_a_sweep_gives_an_event_or_a_resolution_again(plans, tmp_path):  # bug 5604
+    swap = 'units.p.model = "ash/new"\n'
+    assert plans(DIP, swap + "sweep.grid.events.e.set = [5000, 6000]")
+    rounded = ROUNDED + '\nresolutions."*.load" = 0.5'
+    assert plans(rounded, swap + 'sweep.grid.resolutions."*.load" = [500]')
+    (tmp_path / "cases.csv").write_text("name,events.e.set [W]\nhigh,6000\nusual,\n")
+    with pytest.raises(Refused, match=r"line 3.*written for"):
+        plans(DIP, swap + 'sweep.cases = "cases.csv"')
+
+
+@pytest.mark.parametrize("as_a_broker", [False, True])
+def test_a_later_case_keeps_no_number_in_another_unit(plans, tmp_path, as_a_broker):  # bug 5605
+    (tmp_path / "cases.csv").write_text("name,p.most [W]\nhigh,6000\nusual,\n")
+    base, variant = "units.p.parameters.most = 5", 'units.p.model = "ash/{}"\nsweep.cases = "cases.csv"'
+    assert plans(base, variant.format("alike"), as_a_broker=as_a_broker)
+    with pytest.raises(Refused, match=r"line 3.*written for"):
+        plans(base, variant.format("new"), as_a_broker=as_a_broker)
+
+
+@pytest.mark.parametrize("as_a_broker", [False, True])
+@pytest.mark.parametrize("key", ["sweep.grid.p.most", "sweep.grid.events.e.set"])
+def test_a_sweeps_numbers_stay_with_their_unit_under_set(plans, key, as_a_broker):  # bug 5606
+    def read(values, *sets):
+        return plans(DIP if "events" in key else "", f"{key} = {values}", *sets, as_a_broker=as_a_broker)
+
+    swap = "units.p.model=ash/new"
+    assert read([0, 2], "units.p.model=ash/alike") and read(["1 kW", "2 kW"], swap)
+    assert read([0, 2], swap, f"{key}=[0, 2]")
+    for other in "stop=8", "sweep.grid.a.most=[1]":
+        with pytest.raises(Refused, match="written for"):
+            read([0, 2], swap, other)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "is_same"),
+    [
+        ("W/K", "W/degC", True), ("J/(kg.K)", "J/kg/K", True), ("W/(m2.K)", "W m^-2 K^-1", True),
+        ("N.s/m", "kg/s", True), ("1/K", "1/°C", True), ("W/(m²·K)", "W/m2/K", True),
+        ("W/K", "kW/K", False), ("W/K", "W/degF", False), ("J/(kg.K)", "J/(kg/K)", False),
+        ("J/kg.K", "J.K/kg", False), ("degC", "K1", False), ("l/km", "L/km2", False), ("W/K)", "W/K", False),
+    ],
+)  # fmt: skip
+def test_one_unit_may_be_spelled_in_two_ways(plans, old, new, is_same):  # bug 5604
+    models = [pack("old", "K", old), pack("new", "K", new)]
+    with nullcontext() if is_same else pytest.raises(Refused, match="written for"):
+        plans("units.p.parameters.most = 5", 'units.p.model = "ash/new"', models=models)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 5607: the old unit is not known")
+def test_a_parameter_for_a_model_that_is_gone_keeps_its_unit(plans):
+    swap = 'units.a.model = "ash/alike"\nunits.p.model = "ash/new"'
+    with pytest.raises(Refused, match="written for"):
+        plans("units.p.parameters.most = 5", swap, models=PACKS[1:])
+
+
+def test_the_reference_needs_no_replaced_model_for_a_limit(tmp_path):  # bug 5604
+    definitions = '<UnitDefinitions><Unit name="kW"/></UnitDefinitions>'
+    (lab := tiny.Lab(tmp_path)).model("m", [tiny.var("y", 2, "output", unit="kW")], definitions=definitions)
+    car = lab.scenario({"a": "gone"}, more='checks.c = { signal = "a.y", max = 5 }')
+    scenarios = load_all([car], ["units.a.model=s/m"])
+    with reference_results(scenarios, tmp_path / "models", Selection()) as (result,):
+        assert len(result.table()) == 11

@@ -233,7 +233,7 @@ class _Resolver:
         plan = build_remarks.added(plan, offered, self._order.outdated)
         if self._order.batch:
             plan = dates.dated(plan, offered, int(self._order.submitted_at))
-        return _with_needs(plan, scenario, offered), offered
+        return _with_needs(plan, scenario, offered), [*former, *offered]
 
 
 def _groups(runs: Iterator[_Run], count: int, limit_bytes: int) -> Iterator[list[_Run]]:

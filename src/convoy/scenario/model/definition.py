@@ -185,6 +185,9 @@ class End(Struct, frozen=True, array_like=True):
         return cls(signal, owner.model, owner.version) if owner else cls(signal, unit=unit or "")
 
 
+SWEPT, SWEPT_EVENTS = "sweep", "sweep.events"  # a `Former`'s section, for a sweep's parameters and events
+
+
 class Former(Struct, frozen=True, array_like=True):
     """What an inherited key was written for, if a later layer has named another model or signal."""
 

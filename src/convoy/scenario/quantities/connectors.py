@@ -9,6 +9,7 @@ from convoy.errors import Refused
 from convoy.scenario.model import measures
 from convoy.scenario.model.interface import BaseUnit, Variable
 from convoy.scenario.model.plan import ConnectorUnit, DefinedUnit
+from convoy.scenario.quantities import compound_units
 from convoy.text import quoted
 
 IDENTITY = (1.0, 0.0)
@@ -54,7 +55,7 @@ def differ(first: str, second: str) -> bool:
     try:
         return between(measure(first), measure(second)) is not None
     except Refused:
-        return True
+        return not compound_units.same(first, second)
 
 
 def _are_spelled_alike(first: Variable, second: Variable) -> bool:

@@ -4,17 +4,20 @@ A `range` is right for one sheet, and a `factor` or a plain limit for one unit o
 replace that sheet or that unit, and leave the key as it was.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario.model import raw_values
-from convoy.scenario.model.definition import CONSTANTS, Wire
+from convoy.scenario.model import patterns, raw_values
+from convoy.scenario.model.definition import CONSTANTS, SWEPT, SWEPT_EVENTS, Wire
 from convoy.scenario.model.rules import Check, Figure
+from convoy.scenario.read import sweep
 from convoy.scenario.read.overlay import Key
 from convoy.scenario.read.tables.entry import TableEntry
 from convoy.scenario.read.vehicle_file import Layer, VehicleFile
+
+_WHOLE_SWEEP = {"", "cases", "sheet", "units", "grid", "sample", "sample.draw"}
 
 
 class Written(NamedTuple):
@@ -27,8 +30,9 @@ class Written(NamedTuple):
 
 
 def plain_keys(layers: Sequence[Layer]) -> Iterator[Written]:
-    """Connections that do not convert, and limits, parameters and events' values that may state no unit."""
+    """Connections that do not convert, resolutions, and limits, parameters and events' values."""
     file = layers[-1].file
+    yield from _resolutions(layers)
     for wire, old, source in wires(layers):
         yield Written(("connections", wire.key, ""), (wire.source, wire.target), old, (source, wire.target))
     for section in ("checks", "figures", "stops"):
@@ -50,6 +54,39 @@ def plain_keys(layers: Sequence[Layer]) -> Iterator[Written]:
         old = _writer(layers, ("events", event.name), key) if event.name else first[repr(event)]
         was = inputs.get((id(old), event.name), event.input) if event.name else event.input
         yield Written(("events", event.name or str(number), key), (event.input,), old, (was,))
+
+
+def swept_keys(layers: Sequence[Layer], keys: Iterable[sweep.Key]) -> Iterator[Written]:
+    """Those of a sweep's keys that lie under the last layer, which is `--set`, and may state no unit."""
+    old, given = layers[-2].file, {".".join(key[1:]) for key in layers[-1].keys if key[0] == "sweep"}
+    then, now = ({each.name: each.input for each in file.events} for file in (old, layers[-1].file))
+    for kind, owner, name in keys if _WHOLE_SWEEP.isdisjoint(given) else ():
+        if any(text.endswith((f".{owner}.{name}", f".{owner}.parameters.{name}")) for text in given):
+            continue
+        event, _, key = name.rpartition(".")
+        if kind == "parameter":
+            yield Written((SWEPT, owner, name), (f"{owner}.{name}",), old, (f"{owner}.{name}",))
+        elif kind == "event" and key in ("set", "add") and event in then:
+            yield Written((SWEPT_EVENTS, event, key), (now[event],), old, (then[event],))
+
+
+def _resolutions(layers: Sequence[Layer]) -> Iterator[Written]:
+    """An input has that of `[tuning]`, or else its connection's, or else that of the last fitting pattern."""
+    file, chosen = layers[-1].file, {}
+    with suppress(Refused):  # it is refused later, with its place
+        names, targets = list(raw_values.flattened(file.resolutions)), [w.target for w in file.connections]
+        chosen = {each: name for name, fit in patterns.select_each(names, targets, "input") for each in fit}
+    for wire in file.connections:
+        target = wire.target
+        if target in file.tuning and file.tuning[target].resolution is not None:
+            old = _writer(layers, ("tuning", target), "resolution")
+        elif wire.resolution is not None:
+            old = _writer(layers, ("connections", target), "resolution")
+        elif target in chosen:
+            old = _writer(layers, ("resolutions",), chosen[target])
+        else:
+            continue
+        yield Written(("resolutions", wire.key, "resolution"), (target,), old, (target,))
 
 
 def ranged(layers: Sequence[Layer], table: str) -> TableEntry:

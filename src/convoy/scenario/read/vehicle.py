@@ -9,9 +9,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model import limits, raw_values, tuning, validation
+from convoy.scenario.model import limits, patterns, raw_values, tuning, validation
 from convoy.scenario.model.definition import (
     CONSTANTS,
+    SWEPT_EVENTS,
     End,
     Former,
     Origin,
@@ -48,6 +49,7 @@ class Vehicle:
         plain = inherited.plain_keys(layers) if len(layers) > 1 else ()
         self._inherited = [each for each in plain if each.writer is not file]
         self._formers: dict[str, tuple[Former, ...]] = {}  # by the models that a case names
+        self._layers = layers
         self.overlaid: tuple[str, ...] = ()  # see `Scenario`
         self._tables_read = tables_read
         self._units: dict[str, Unit] = {}
@@ -89,6 +91,12 @@ class Vehicle:
             limits.require(len(file.tables), limits.TABLES, "tables")
             if file.constants and CONSTANTS in file.tables:
                 raise Refused(f"tables.{CONSTANTS}: the name is taken by [{CONSTANTS}]; rename the table")
+
+    def lay_over(self, cases: Sequence[Case]) -> None:
+        """Call it before `scenario`, if the last layer is `--set` and the file has a sweep."""
+        self.overlaid = reach.parameters_of(self._layers[-1])
+        keys = dict.fromkeys(setting.key for case in cases for setting in case.settings)
+        self._inherited += inherited.swept_keys(self._layers, keys)
 
     def scenario(self, case: Case) -> Scenario:
         """Cases that differ only in parameters share the rest, which is built and checked once."""
@@ -212,7 +220,9 @@ class Vehicle:
         swept = {s.key.owner: units[s.key.owner] for s in case.settings if s.key.kind in ("model", "version")}
         if (key := repr([End.of(name, swept) for name in swept])) not in self._formers:
             self._formers[key] = tuple(self._find_formers(units, swept))
-        return self._formers[key]
+        events = {s.key.parameter for s in case.settings if s.key.kind == "event"}
+        rounded = [s.key.parameter for s in case.settings if s.key.kind == "resolution"]
+        return tuple(each for each in self._formers[key] if _is_in_force(each, events, rounded))
 
     def _find_formers(self, units: dict[str, Unit], swept: dict[str, Unit]) -> Iterator[Former]:
         """A key that was written with the sweep, or after it, is meant for the sweep's models."""
@@ -285,6 +295,15 @@ class Vehicle:
             if key not in self._tables_read:
                 self._tables_read[key] = table_file.read(entry, columns, step_s, range_is_inherited=is_other)
         return self._tables_read[key]
+
+
+def _is_in_force(former: Former, swept_events: set[str], swept_patterns: list[str]) -> bool:
+    """A value is either the sweep's or the vehicle's. For a parameter, its `Origin` tells which."""
+    if former.section == "resolutions":
+        return not patterns.fits(former.ends[0].signal, swept_patterns)
+    if former.section not in ("events", SWEPT_EVENTS):
+        return True
+    return (f"{former.name}.{former.key}" in swept_events) == (former.section == SWEPT_EVENTS)
 
 
 def _with_parameters(common: dict[str, Unit], settings: Iterable[Setting]) -> dict[str, Unit]:

@@ -11,7 +11,7 @@ from convoy.scenario.model import validation
 from convoy.scenario.model.definition import Scenario, Series, Unit
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.scenario.model.plan import UNCONNECTED, Feed, Plan, Table
-from convoy.scenario.resolve import labels
+from convoy.scenario.resolve import formers, labels
 from convoy.scenario.resolve.inputs.assignment import Assigned, assign, assign_number
 from convoy.scenario.resolve.inputs.catalogue import Catalogue, Entry
 
@@ -102,6 +102,7 @@ class _Case:
         for _, spec in self.plan.unit_specs():
             name, unit = spec.name, self._scenario.units[spec.name]
             units[name] = _Unit(name, unit, entries[name], needs_units, filter(_may_hide, spec.feeds))
+        self._require_same_units = formers.parameters_in_doubt(self._scenario, catalogue)
         self._units, self._interfaces = units, [entry.interface for entry in entries.values()]
 
     def varied(self, scenario: Scenario) -> Plan:
@@ -109,6 +110,7 @@ class _Case:
         if not self._units:
             self._prepare()
         validation.check_run_name(scenario.name)
+        self._require_same_units(scenario)
         if scenario.labels != self._scenario.labels:
             labels.check(scenario, self._interfaces)
         units = scenario.units.items()
@@ -148,7 +150,7 @@ class Cases:
     """Gives the same plans and refusals as `resolve`, which it calls for few of a sweep's cases."""
 
     def __init__(self, resolve: Callable[[Scenario], tuple[Plan, list[Interface]]]) -> None:
-        """`resolve` also gives the models that it chose from."""
+        """`resolve` also gives the models that it chose from, and those that its `formers` name."""
         self._resolve = resolve
         self._known: dict[Hashable, list[_Case]] = {}
         self._known_bytes = 0

@@ -9,13 +9,15 @@ from functools import cache
 
 from convoy.errors import Refused
 from convoy.scenario.model import elements
-from convoy.scenario.model.definition import End, Event, Former, Scenario, Unit, Wire
-from convoy.scenario.model.plan import Plan
+from convoy.scenario.model.definition import SWEPT, SWEPT_EVENTS, End, Event, Former, Scenario, Unit, Wire
+from convoy.scenario.model.plan import Connection, Plan
 from convoy.scenario.model.rules import Check, Figure, Rules
 from convoy.scenario.quantities import connectors
 from convoy.scenario.resolve.implied_units import means_the_same, require_alike
 from convoy.scenario.resolve.inputs.catalogue import Catalogue
 from convoy.text import printable, quoted
+
+JUDGED = "checks", "figures"  # the sections that change no row
 
 UnitOf = Callable[[End], str | None]
 """Gives "" for what declares no unit, and None for a model that is not on offer."""
@@ -32,14 +34,31 @@ def require_same_units(scenario: Scenario, plan: Plan, catalogue: Catalogue) -> 
         return
     unit_of, wires = _finder(catalogue), {wire.key: wire for wire in scenario.connections}
     events = {event.name or str(number): event for number, event in enumerate(scenario.events, 1)}
+    rounded = {each.key: each for each in plan.connections if each.resolution}
     for former in scenario.formers:
         if former.section != "connections":
-            signals, value = _in_use(former, scenario, events)
+            signals, value = _in_use(former, scenario, events, rounded)
             now = (End.of(each, scenario.units, plan.stated.column_units.get(each)) for each in signals)
             if unit := next(filter(None, map(unit_of, now)), None):
                 _require_of_value(former, signals, value, unit, unit_of)
         elif len(former.ends) == 2 and (units := plan.stated.passed_units.get(former.name)):
             _require_of_wire(former, wires[former.name], units, scenario, unit_of)
+
+
+def parameters_in_doubt(scenario: Scenario, catalogue: Catalogue) -> Callable[[Scenario], None]:
+    """As `require_same_units`, but quick, for the cases that differ from this one only in parameters."""
+    unit_of, doubts = _finder(catalogue), []
+    for former in scenario.formers:
+        if former.section in ("units", SWEPT) and former.name in scenario.units:
+            unit = unit_of(End.of(f"{former.name}.{former.key}", scenario.units))
+            if unit and unit_of(former.ends[0]) not in (unit, "", None):
+                doubts.append((former, unit))
+
+    def require(case: Scenario) -> None:
+        for former, unit in doubts:
+            _require_of_value(former, *_in_use(former, case, {}, {}), unit, unit_of)
+
+    return require
 
 
 def _finder(catalogue: Catalogue) -> UnitOf:
@@ -62,13 +81,18 @@ def _finder(catalogue: Catalogue) -> UnitOf:
     return unit_of
 
 
-def _in_use(former: Former, scenario: Scenario, events: Mapping[str, Event]) -> tuple[list[str], object]:
+def _in_use(
+    former: Former, scenario: Scenario, events: Mapping[str, Event], rounded: Mapping[str, Connection]
+) -> tuple[list[str], object]:
     """What the key meets now, and its value."""
     name, key = former.name, former.key
-    if former.section == "units" and (unit := scenario.units.get(name)):
+    if former.section in ("units", SWEPT) and (unit := scenario.units.get(name)):
         value, origin = unit.parameters.get(key), unit.origins.get(key)
-        return [f"{name}.{key}"], value if origin and origin.gave(value) and not origin.swept else None
-    if former.section == "events" and (event := events.get(name)):
+        is_its_own = origin and origin.swept == (former.section == SWEPT) and origin.gave(value)
+        return [f"{name}.{key}"], value if is_its_own else None
+    if former.section == "resolutions" and (connection := rounded.get(name)):
+        return [connection.target], connection.resolution
+    if former.section in ("events", SWEPT_EVENTS) and (event := events.get(name)):
         return [event.input], event.set if key == "set" else event.add
     rules = scenario.rules or Rules()
     sections: dict[str, Mapping[str, Check | Figure]]
@@ -85,16 +109,20 @@ def _plain(value: object) -> Iterator[float]:
 
 
 def _require_of_value(former: Former, signals: list[str], value: object, unit: str, unit_of: UnitOf) -> None:
-    """A limit for an unknown model is refused, as it may give a false pass. Its parameters are taken."""
+    """A limit for an unknown model is refused, as it may give a false pass. Other values are taken."""
     end, own = next(((e, u) for e in former.ends if (u := unit_of(e)) != ""), (None, ""))
-    if end is None or own == unit or (own is None and former.section in ("units", "events")):
+    if end is None or own == unit or (own is None and former.section not in (*JUDGED, "stops")):
         return
-    is_difference = len(signals) > 1 or (former.section, former.key) == ("events", "add")
+    is_added = former.section in ("events", SWEPT_EVENTS) and former.key == "add"
+    is_difference = len(signals) > 1 or is_added or former.section == "resolutions"
     if not all(means_the_same(each, unit, own, is_difference) for each in _plain(value)):
         place = printable(f"{former.section}.{former.name}: {former.key}")
+        remedy = "state its unit, or "
+        if former.section == "resolutions":  # which can state none
+            place, remedy = f"the resolution of {printable(former.name)}", ""
         raise Refused(
             f"{place} states no unit, and {printable(signals[0])} is in {quoted(unit)} here, but it was "
-            f"written for {_named(end, own)}; state its unit, or give it again"
+            f"written for {_named(end, own)}; {remedy}give it again"
         )
 
 
