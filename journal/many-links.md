@@ -29,6 +29,10 @@ One machine shows it, with 130 runs in five batches, default settings, two hosts
 
 We had taken the tries for the whole cause. The first row showed a second trap, in which each late row recalled its loop.
 
+At c69321c9, on the same 256 cores, about 3,200 runs saved **23,000 to 27,000 steps a second** for three minutes, which would be 8 hours for ten nights. **That then fell to 8,500, and had not recovered a minute later.**
+One supplier's agents had up to 5,200 units each, and their loops were 80 to 87% full. Its emptiest host gained 700 units as its lag rose to seconds. Their stacks show copies taking turns, which sends every step through Python and so keeps CPU short.
+We suspect that rebuilt copies set that off, and have not shown it. Admission does not look at an agent's own thread.
+
 ## Home hosts
 
 Only a batch's first 512 runs are dealt to hosts, and only for 60 s. Any other went to the emptiest host, so each broker had a few runs on every link.
