@@ -64,3 +64,45 @@ Packet loss was not measured, as a fleet's relay does not model it.
 | Leaving slack for the heirs | Not built. Of two hosts, each would have to idle half the time. |
 
 A first impure workload had each pack write a log. Such units get a runner each, a step of their group took 1.7 ms, and the runs never came near the death.
+
+## Where the seconds go
+
+A later look read the CPU of each of the heir's threads, second by second, in runs at steps 30,000 to 50,000 on a busy machine.
+
+| After the death | Seconds |
+| --- | --- |
+| The host's silence, until the new copies start | 4.5 |
+| The agent: 100 starts, fetches and answers | 1.3 |
+| Drivers: 100 restores. At once they took 33 ms each, with 12% of the core in waits for the interpreter's lock | 3.3, now 2.0 |
+| Runners: nearly all replay, from images that are about 50 ms of steps old | 4 to 5 |
+
+Each of these is one run, so differences under 2 s mean little.
+
+| Change | Pause: median | 99% |
+| --- | --- | --- |
+| None, twice | 12.8 and 13.0 s | 15.3 and 16.8 s |
+| Two restores at a time. **Worse:** the other copies then took half the core | 12.8 s | 28.7 s |
+| Three at a time, while their account's other copies take no turns, and a second copy that stands in hurries too | 9.4 s | 13.8 s |
+| That, with an image after 20 to 40 ms of steps. Not kept: no gain showed, and the runners' part of the core fell from a half to 43% | 10.0 s | 15.3 s |
+| Twice as many at a time whenever one is slow. Not kept: copies with no image made all slow, so all began | 12.1 s | 18.1 s |
+| **Three at a time and at least eight a tick, the least replay first; each is fed only until it adds a row** | 9.9 s | 13.5 s |
+
+We had guessed that a second copy which stands in has rows left to give, so that its run's restore could come last. It catches up during the silence, so every run needs its restore.
+With large states, the cause was not their fetch, as guessed above: their uploads [starved the small images](bugs/5560-a-large-upload-starves-small-snapshots.md).
+
+`bench crowded --at 40000 --watch 11` with new seeds, on a machine of its own, five fleets at a time, old (`f06dcbe5`) and new (`05d0e437`) in turn, three times. Every saved row was right.
+
+| | Runs | Saving: median | 99% | Worst | Computing: median | Steps a second before |
+| --- | --- | --- | --- | --- | --- | --- |
+| Old | 9 | 11.3 to 14.0 s | 14.1 to 18.6 s | 14.1 to 22.0 s | 3.5 to 4.7 s | 116,000 to 133,000 |
+| New | 9 | 8.1 to 9.1 s | 10.3 to 13.2 s | 10.6 to 13.2 s | 6.5 to 8.0 s | 107,000 to 124,000 |
+| Old, `--large 4` | 6 | 11.8 to 18.7 s | 18.8 to 31.2 s | 24.9 to 31.5 s | 3.8 to 5.6 s | 102,000 to 133,000 |
+| New, `--large 4` | 6 | 9.3 to 10.8 s | 13.0 to 14.9 s | 13.2 to 15.1 s | 8.5 to 9.5 s | 104,000 to 122,000 |
+
+The new build's pace was lower in two turns of three. In those the machine's cores also waited longer for their host's, and no path before the death has changed, but we did not rule out a cost.
+At step 150,000, once each on the busy machine, the new build gave 8.3, 13.2 and 13.2 s, and with `--large 4` 10.3, 17.9 and 21.5 s.
+
+**The aim is still missed.** The silence and the replay alone take 9 s. Younger images would cost every crowded host CPU all night, and a shorter silence would rebuild copies at each flap of a link.
+
+**`bench heir --after 30` has not gained.** Its last runs save after 39 s, once after 77, and the old build's had not after 36 s. Its 70 costly packs have taken only about 100 steps of 2.5 ms.
+An image is taken at step 64 at the earliest, and must lie 64 saved steps back, so nearly all replay from step 0. That is 21 s of the one core, and 160 starts are 6 s more. The margin is a check, so it stays.
