@@ -1,7 +1,7 @@
 # A solver of our own for model exchange
 
 **Built: a Rosenbrock-W method on a halving grid, with outputs rounded to 8 or 9 decimal digits, in 900 lines of C.** On `exported` it makes a median of 42 steps
-a round trip, and 18 on ice, with every wire exact. The exports' CVODE makes 1 or 2. [The manual](../docs/solver.md) says what it promises. Mild models have since got [a course and an explicit method](solver-course.md).
+a round trip, and 18 on ice, with every wire exact. The exports' CVODE makes 1 or 2. [The manual](../docs/solver.md) says what it promises. [A quicker method](solver-course.md) has since been tried, and lost.
 
 ## The problem
 

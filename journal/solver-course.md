@@ -1,4 +1,7 @@
-# The solver follows a linear course, and what stops the front on ice
+# A linear course for the solver, which lost, and what stops the front on ice
+
+**The course is not in the product.** It made the night 27% faster, but a tester found [six kinds of silently wrong rows](bugs/5621-a-quicker-solver-was-silently-wrong.md), so we took it out. [solver_course.patch](experiments/solver_course.patch) has it.
+Our wrong guess was that the error test stays the judge: it judges only where the stages look. The rest of this page is as we wrote it before that, and its *after* is the patch.
 
 **The problem.** At 6365e0a0 the `exported` night with Convoy's solver made 39,000 steps a second [on 256 cores](where-the-time-goes.md), which is 31 minutes, and its slowest run's pace gave 60. The aim is 15.
 Scouts took 2.1 ms a step, and the suspension's supplier was full. [The fixes of wrong rows](solver-traces.md) had also made small models dearer.
@@ -19,7 +22,7 @@ Each unit ran alone, for 10,000 steps, on the inputs that it had in four vehicle
 
 Three models took over half. Their time constants are 2 to 12 ms, so each input's jump starts a transient that a method of order 3 follows in 3 to 5 substeps. But those transients are nearly linear.
 
-## What we kept
+## What we built
 
 **The course.** The linear model's answer over a substep is a Taylor series in the Jacobian, and needs no evaluation. The method integrates only the rest, which is small. That is right for any series, so the error test stays the judge.
 An exponential method with dense matrices would do the same, but by our estimate each new Jacobian would cost it 20 µs, and it could not take large models.

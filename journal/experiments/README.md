@@ -18,7 +18,7 @@ first lines say. The journal's pages cite some by that old place, as `bench/NAME
 | [driver](../driver.md) | [driver_figures.py](driver_figures.py) |
 | [engineers-timings](../engineers-timings.md) | [engineers_features.py](engineers_features.py) |
 | [exported-vehicles](../exported-vehicles.md) | [exported_costs.py](exported_costs.py) |
-| [solver-course](../solver-course.md) | [solver_zoo.py](solver_zoo.py), [icy_echoes_and_fits.patch](icy_echoes_and_fits.patch), [icy_trust.patch](icy_trust.patch) |
+| [solver-course](../solver-course.md) | [solver_course.patch](solver_course.patch), [solver_zoo.py](solver_zoo.py), [icy_echoes_and_fits.patch](icy_echoes_and_fits.patch), [icy_trust.patch](icy_trust.patch) |
 | [the-runs-clock](../the-runs-clock.md), [own-memory](../own-memory.md) | [own_surroundings.py](own_surroundings.py) |
 | [figures/commands](../figures/commands.md) | [scenarios.py](scenarios.py) |
 | [figures/forecasts](../figures/forecasts.md) | [follow_advice.py](follow_advice.py), [forecast.py](forecast.py) |

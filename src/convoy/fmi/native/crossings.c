@@ -32,8 +32,8 @@ bool crossings_show(const Solver *s) { return has_crossed(s, ALL); }
 double crossings_bend(const Solver *s) {
     double worst = 0;
     for (int i = 0; i < s->indicator_count; i++) {
-        double first = s->indicators[i], last = s->next_indicators[i], share = s->method->shares[1];
-        double bend = (s->inner_indicators[i] - first - share * (last - first)) / (share * (1 - share));
+        double first = s->indicators[i], last = s->next_indicators[i];
+        double bend = (s->inner_indicators[i] - first - INNER_SHARE * (last - first)) / (INNER_SHARE * (1 - INNER_SHARE));
         if ((first > 0) == (last > 0) && !s->lags[i]) worst = larger(2 * fabs(bend / (first + last)), worst); /* which drops a NaN */
     }
     return worst;

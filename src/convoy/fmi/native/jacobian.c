@@ -12,7 +12,7 @@
 
 #include "solver.h"
 
-enum { FEW_ENTRIES = 32, BALANCINGS = 8, UNPROBED_EVALUATIONS = 32, UNPROBED_REFRESHES = 8, FEW_COLUMNS = 4 };
+enum { FEW_ENTRIES = 32, BALANCINGS = 8, UNPROBED_EVALUATIONS = 32, FEW_COLUMNS = 4 };
 static const double NUDGE = 0x1p-20; /* of a state's size. The usual 2^-26 would give more rounding noise */
 
 /* An entry's effect is the share of its row's size that it brings about in one step, from the whole of its column's size. */
@@ -232,20 +232,12 @@ bool jacobian_refresh(Solver *s, double h) {
     return !has_failed(s);
 }
 
-static bool is_stiff(const Solver *s, double h) { return !is_gentle(s, h) && h * s->at.strength > 0.5; }
-
-/* A growth from far below the tolerance passes any error test. It is right only if its course is. */
-static bool has_seedling(const Solver *s, double h) {
-    bool any = false;
-    EACH_STATE(i) any |= 16 * h * s->slopes[i] * s->states[i] > s->states[i] * s->states[i] && fabs(s->states[i]) < 256 * s->tolerance * size_of(s, i);
-    return any;
-}
+static bool is_stiff(const Solver *s, double h) { return h * s->at.strength > 0.5; }
 
 /* One that is too weak can hold the substeps at the edge of stability, where none fails. So it is probed now and then too. */
 bool jacobian_is_stale(Solver *s, double h) {
     if (!s->at.entry_count) return s->state_count;
-    bool is_due = s->at.level && s->at.evaluations >= s->at.probed_at + UNPROBED_EVALUATIONS + UNPROBED_REFRESHES * s->jacobian.colour_count;
-    if (!is_stiff(s, h) && !is_due && !has_seedling(s, h)) return false;
+    if (!is_stiff(s, h) && (!s->at.level || s->at.evaluations < s->at.probed_at + UNPROBED_EVALUATIONS)) return false;
     s->at.probed_at = s->at.evaluations;
     EACH_STATE(i) aim(s, i, s->states[i], 0);
     const double *response = probe(s, s->at.time, s->states, s->slopes);

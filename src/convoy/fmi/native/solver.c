@@ -1,4 +1,4 @@
-/* Takes a unit's step in substeps of a Runge-Kutta or a Rosenbrock-W method, and stops at its events.
+/* Takes a unit's step in substeps of a Rosenbrock-W method, and stops at its events.
  *
  * Substeps lie on a grid that is the step, halved some number of times. The error test only chooses that number, so its
  * own last bits never reach a row. A small change of an input then gives a small change of the outputs, which scouts need.
@@ -28,24 +28,14 @@ enum { DEEP_LEVEL = 12, MOST_FALSE_ALARMS = 256 };
 enum { UNCONFINED_LEVEL = 44 };
 
 /* ROS34PW2, of Rang and Angermann (2005). It is L-stable, and of order 3 whatever stands in for the Jacobian.
- * A second result, of order 2, has the weights B_ROUGH. */
-static const Method STIFF = {{0, 0.87173304301691801, 0.73157995778885238, 1},
-                             {{0}, {0.87173304301691801}, {0.84457060015369423, -0.11299064236484185}, {0, 0, 1}},
-                             {0.24212380706095346, -1.2232505839045147, 1.545260255335102, 0.435866521508459}};
+ * The weights of its result, and of a second one of order 2, are B and B_ROUGH. */
 static const double GAMMA = 0.435866521508459;
+static const double ALPHAS[STAGES][STAGES - 1] = {{0}, {INNER_SHARE}, {0.84457060015369423, -0.11299064236484185}, {0, 0, 1}};
 static const double GAMMAS[STAGES][STAGES - 1] = {
     {0}, {-0.87173304301691801}, {-0.90338057013044082, 0.054180672388095326},
     {0.24212380706095346, -1.2232505839045147, 0.54526025533510214}};
+static const double B[STAGES] = {0.24212380706095346, -1.2232505839045147, 1.545260255335102, 0.435866521508459};
 static const double B_ROUGH[STAGES] = {0.37810903145369372, -0.096042292212423178, 0.5, 0.2179332607542295};
-
-/* The Runge-Kutta method of order 4 whose inner stages lie at the cube root of 2 less 1, and at the golden section. So no
- * round frequency has the same phase at all stages, nor does a symmetric pulse cancel out of the error. */
-static const Method GENTLE = {{0, 0.2599210498948732, 0.6180339887498949, 1},
-                              {{0}, {0.2599210498948732}, {-0.26866629059597225, 0.8867002793458671},
-                               {1.206748467116692, -1.5634887699678524, 1.3567403028511607}},
-                              {0.10786547877143354, 0.28557245569182577, 0.4733100661221922, 0.13325199941454852}};
-/* A second result, of order 3, differs by these weights, less a sixth of the defect (Hairer, Norsett and Wanner, II.4). */
-static const double GENTLE_ERRORS[STAGES] = {0.058801187895233115, -0.13711987068287274, 0.11173335003975769, -0.03341466725211814};
 
 /* A model may not recover from a point that is far off, and may fail at one outside a state's declared range. So a substep
  * is too long if it takes a state much further than that has ever been, or out of its range by more than the tolerance.
@@ -68,54 +58,37 @@ static inline __attribute__((always_inline)) double mixed(const Solver *s, const
     return sum;
 }
 
-/* These are inlined, so that the weights are constants. A stage holds what the slope adds to the course. */
-static inline __attribute__((always_inline)) bool take_stage(Solver *s, const Method *method, int stage, double h, double end_time) {
-    const double *gammas = GAMMAS[stage], *slopes = stage ? s->stages[stage] : s->slopes, *course_slopes = s->course_slopes[stage];
+/* It is inlined, so that the weights are constants. */
+static inline __attribute__((always_inline)) bool take_stage(Solver *s, int stage, double h, double end_time) {
+    const double *alphas = ALPHAS[stage], *gammas = GAMMAS[stage], *slopes = stage ? s->stages[stage] : s->slopes;
     double *k = s->stages[stage], *point = s->next_states, *carried = s->scratch[0];
     if (stage) {
-        EACH_STATE(i) point[i] = s->states[i] + (s->course[stage][i] + mixed(s, method->alphas[stage], stage, i));
-        if (!point_confine(s, h) || !model_place(s, smaller(s->at.time + h * method->shares[stage], end_time), point)) return false;
+        EACH_STATE(i) point[i] = s->states[i] + mixed(s, alphas, stage, i);
+        double time = smaller(s->at.time + h * (alphas[0] + alphas[1] + alphas[2]), end_time);
+        if (!point_confine(s, h) || !model_place(s, time, point)) return false;
         if ((stage == 1 && !model_indicators(s, s->inner_indicators)) || !model_slopes(s, k)) return false;
     }
-    EACH_STATE(i) k[i] = h * slopes[i] - course_slopes[i];
-    if (method == &GENTLE) return true;
+    if (is_gentle(s, h)) {
+        EACH_STATE(i) k[i] = h * slopes[i];
+        return true;
+    }
     /* Solving for k + carried spares a product with the Jacobian. */
-    double time_weight = h * h * (GAMMA + gammas[0] + gammas[1] + gammas[2]);
-    EACH_STATE(i) carried[i] = mixed(s, gammas, stage, i) * (1 / GAMMA), k[i] += time_weight * s->time_slopes[i] + carried[i];
+    double time_weight = h * (GAMMA + gammas[0] + gammas[1] + gammas[2]);
+    EACH_STATE(i) carried[i] = mixed(s, gammas, stage, i) * (1 / GAMMA), k[i] = h * (slopes[i] + time_weight * s->time_slopes[i]) + carried[i];
     sparse_solve(&s->jacobian, k);
     EACH_STATE(i) k[i] -= carried[i];
     return are_finite(s, k);
 }
 
-static double size_for_errors(const Solver *s, int i) {
-    int level = s->at.level < WARY_LEVEL ? s->at.level : WARY_LEVEL;
-    return larger(size_above(s, i, 0x1p-10 / (1 << WARY_LEVEL) * (1 << level)), fabs(s->next_states[i]));
-}
+static double unconfined(const Solver *s, int i) { return s->states[i] + mixed(s, B, STAGES, i); }
 
-/* Whether that share of each is far within the tolerance. */
-static bool are_negligible(const Solver *s, const double *values, double share) {
-    bool all = true;
-    EACH_STATE(i) all &= 1024 * share * fabs(values[i]) <= s->tolerance * size_for_errors(s, i);
-    return all;
-}
-
-/* Fills `next_states`. False if the model refuses a point on the way.
- * A slow model strays from its course so little that a straight line through the second stage can stand in for the others. */
-static inline __attribute__((always_inline)) bool take_stages_of(Solver *s, const Method *method, double h, double end_time) {
-    const double *shares = (s->method = method)->shares;
-    course_plot(s, h);
-    if (!take_stage(s, method, 0, h, end_time) || !take_stage(s, method, 1, h, end_time)) return false;
-    s->is_brief = s->is_brief && method == &GENTLE && are_negligible(s, s->stages[1], larger(h * s->at.strength, 1.0 / 64) / (6 * shares[1]));
-    if (s->is_brief) EACH_STATE(i) s->stages[2][i] = shares[2] / shares[1] * s->stages[1][i], s->stages[3][i] = 1 / shares[1] * s->stages[1][i];
-    else if (!take_stage(s, method, 2, h, end_time) || !take_stage(s, method, 3, h, end_time)) return false;
-    EACH_STATE(i) s->next_states[i] = s->unconfined[i] = s->states[i] + (s->course[LAST_STAGE][i] + mixed(s, method->weights, STAGES, i));
-    return point_confine(s, h);
-}
-
+/* Fills `next_states`. False if the model refuses a point on the way. */
 static bool take_stages(Solver *s, double h, double end_time) {
-    if (is_gentle(s, h)) return take_stages_of(s, &GENTLE, h, end_time);
-    if (s->factored_for != h) sparse_factor(&s->jacobian, GAMMA * h), s->factored_for = h;
-    return take_stages_of(s, &STIFF, h, end_time);
+    if (!is_gentle(s, h) && s->factored_for != h) sparse_factor(&s->jacobian, GAMMA * h), s->factored_for = h;
+    if (!(take_stage(s, 0, h, end_time) && take_stage(s, 1, h, end_time) && take_stage(s, 2, h, end_time) && take_stage(s, 3, h, end_time)))
+        return false;
+    EACH_STATE(i) s->next_states[i] = unconfined(s, i);
+    return point_confine(s, h);
 }
 
 bool point_evaluate(Solver *s, double time) {
@@ -126,7 +99,7 @@ bool point_evaluate(Solver *s, double time) {
 static int edge_of(const Solver *s, int i) {
     double x = s->next_states[i];
     if (x != s->most[i] && x != s->least[i]) return 0;
-    return (s->unconfined[i] > x) - (s->unconfined[i] < x);
+    return (unconfined(s, i) > x) - (unconfined(s, i) < x);
 }
 
 /* The slopes with each such state that share of its size inside its edge. */
@@ -147,7 +120,7 @@ static bool evaluate_end(Solver *s, double time) {
     EACH_STATE(i) {
         int edge = edge_of(s, i);
         if (edge * s->next_slopes[i] > 0 || (may_stop_dead && edge * near[i] > fabs(far[i]) / 2))
-            s->next_states[i] = s->unconfined[i], has_left = true;
+            s->next_states[i] = unconfined(s, i), has_left = true;
     }
     return !has_left || point_evaluate(s, time);
 }
@@ -160,9 +133,10 @@ static bool may_grow(const Solver *s, int i) {
 }
 
 static double allowed_error(const Solver *s, double h, int i) {
-    double size = size_for_errors(s, i);
-    if (s->at.level >= WARY_LEVEL || is_gentle(s, h) || !may_grow(s, i)) return s->tolerance * size;
-    double motion = fabs(s->course_slopes[0][i] + s->stages[0][i]) + fabs(s->course_slopes[LAST_STAGE][i] + s->stages[LAST_STAGE][i]);
+    int level = s->at.level < WARY_LEVEL ? s->at.level : WARY_LEVEL;
+    double size = larger(size_above(s, i, 0x1p-10 / (1 << WARY_LEVEL) * (1 << level)), fabs(s->next_states[i]));
+    if (level == WARY_LEVEL || is_gentle(s, h) || !may_grow(s, i)) return s->tolerance * size;
+    double motion = fabs(s->stages[0][i]) + fabs(s->stages[STAGES - 1][i]);
     return smaller(s->tolerance * size, larger(motion / 1024, 0x1p-44 * size));
 }
 
@@ -173,9 +147,8 @@ static double allowed_error(const Solver *s, double h, int i) {
  * state has settled: the last stage foretells the slope at the end, and `defects` has what that missed. */
 static double estimate_error(Solver *s, double h, const double *defects) {
     double weights[STAGES], *plain = s->scratch[0], *damped = s->scratch[1], *unsettled = s->scratch[2], worst = 0;
-    for (int stage = 0; stage < STAGES; stage++) weights[stage] = STIFF.weights[stage] - B_ROUGH[stage];
-    if (is_gentle(s, h)) EACH_STATE(i) plain[i] = mixed(s, GENTLE_ERRORS, STAGES, i) - defects[i] / 6;
-    else EACH_STATE(i) plain[i] = mixed(s, weights, STAGES, i);
+    for (int stage = 0; stage < STAGES; stage++) weights[stage] = B[stage] - B_ROUGH[stage];
+    EACH_STATE(i) plain[i] = mixed(s, weights, STAGES, i);
     bool is_solved = false;
     EACH_STATE(i) {
         double error = fabs(plain[i]);
@@ -189,33 +162,17 @@ static double estimate_error(Solver *s, double h, const double *defects) {
         error /= allowed_error(s, h, i);
         worst = larger(worst, isnan(error) ? INFINITY : error);
     }
-    /* A course allows substeps so long that the better result is hardly better than the rough one. */
-    return has_course(s, h) ? 3 * (1 + h * s->at.strength) * worst : worst;
-}
-
-/* Indicators are read at few points, and some only jump. So where there are any, the states must run nearly straight
- * between those, however well the course foretells them: the trapezoidal rule has to meet the tolerance too. */
-static double crookedness(const Solver *s, double h) {
-    double worst = 0;
-    if (s->indicator_count && has_course(s, h)) EACH_STATE(i)
-        worst = larger(worst, fabs(s->unconfined[i] - s->states[i] - h / 2 * (s->slopes[i] + s->next_slopes[i])) / size_for_errors(s, i));
-    return worst / s->tolerance;
-}
-
-static bool reach_end(Solver *s, double h, double end_time, bool may_be_brief) {
-    s->is_brief = may_be_brief;
-    s->was_refused = !((!(s->state_count || s->indicator_count) || take_stages(s, h, end_time)) && evaluate_end(s, end_time));
-    if (s->was_refused) return false;
-    EACH_STATE(i) s->defects[i] = h * s->next_slopes[i] - s->course_slopes[LAST_STAGE][i] - s->stages[LAST_STAGE][i];
-    return !s->is_brief || are_negligible(s, s->defects, 1.0 / 3) || reach_end(s, h, end_time, false);
+    return worst;
 }
 
 double span_try(Solver *s, Span span) {
     double h = length_of(s, span), *defects = s->defects;
-    if (!reach_end(s, h, span.end_time, true)) return INFINITY;
+    s->was_refused = !((!(s->state_count || s->indicator_count) || take_stages(s, h, span.end_time)) && evaluate_end(s, span.end_time));
+    if (s->was_refused) return INFINITY;
+    EACH_STATE(i) defects[i] = h * s->next_slopes[i] - s->stages[STAGES - 1][i];
     double bend = s->at.level < WARY_LEVEL && s->false_alarms < MOST_FALSE_ALARMS ? crossings_bend(s) : 0;
     s->false_alarms += bend > 1 && s->at.level >= DEEP_LEVEL;
-    double error = larger(larger(estimate_error(s, h, defects), crookedness(s, h)), bend);
+    double error = larger(estimate_error(s, h, defects), bend);
     double doubt = error <= 1 ? jacobian_doubt(s, h, span.end_time, defects) : -1;
     if (doubt == 0 && !point_evaluate(s, span.end_time)) return INFINITY;
     return larger(error, doubt);
@@ -268,21 +225,22 @@ static bool find_span(Solver *s, double start, Span *span, bool locates) {
         if (s->state_count) jacobian_in_time(s, length_of(s, *span));
         double error = span_try(s, *span), failed_to = span->to;
         if (error <= 1 && (locates ? crossings_end_span(s, span) : crossings_confirm(s, span->end_time))) {
-            /* The error grows with the fourth power of the length, or with its cube. */
+            /* The error grows with the cube of the length. */
             bool is_whole = (span->to - span->from) * (1ll << s->at.level) == 1;
-            if (s->at.level && is_whole && error < (s->method == &GENTLE ? 1.0 / 24 : 1.0 / 12)) s->at.level--;
+            if (s->at.level && is_whole && error < 1.0 / 12) s->at.level--;
             return true;
         }
         if (has_failed(s)) return false;
-        /* So that working out Jacobians in vain takes at most half of all evaluations, or a quarter where halving will do. */
-        int64_t due_at = s->at.refreshed_at + (has_course(s, length_of(s, *span)) && error <= 16 ? 3 : 1) * s->jacobian.colour_count;
         do {
             if (s->at.level == DEEPEST_LEVEL)
                 return s->was_refused ? is_undefined(s) : give_up(s, "inaccurate", "not even the shortest substep meets the tolerance");
             s->at.level++;
             *span = next_span(s, start, span->from);
         } while (span->to >= failed_to);
-        if (s->state_count && !is_fresh && s->at.evaluations >= due_at && !(is_fresh = jacobian_refresh(s, length_of(s, *span)))) return false;
+        /* So that working out Jacobians in vain takes at most half of all evaluations. */
+        if (s->state_count && !is_fresh && s->at.evaluations - s->at.refreshed_at >= s->jacobian.colour_count &&
+            !(is_fresh = jacobian_refresh(s, length_of(s, *span))))
+            return false;
     }
 }
 

@@ -1,7 +1,7 @@
 /* Convoy's own solver, for a model-exchange FMU. docs/solver.md says what users can rely on.
  *
- * exchange.c makes the FMI calls, solver.c takes the substeps, course.c foretells each, crossings.c finds state events,
- * jacobian.c follows how the model's slopes depend on its states, and solver_state.c holds and saves all that.
+ * exchange.c makes the FMI calls, solver.c takes the substeps, crossings.c finds state events, jacobian.c follows how
+ * the model's slopes depend on its states, and solver_state.c holds and saves all that.
  *
  * Rows must have the same bits on every machine. So these files use + - * / alone, and no function of libm.
  * A change to any row's bits needs a new VERSION in scenario/model/solvers.py.
@@ -15,13 +15,10 @@
 #include "loop.h"
 #include "sparse.h"
 
-enum { STAGES = 4, LAST_STAGE = STAGES - 1, MOST_STATES = 20000, MOST_INDICATORS = 1 << 20 };
+enum { STAGES = 4, MOST_STATES = 20000, MOST_INDICATORS = 1 << 20 };
 enum { SPARE_DIGITS = 3, ROOMY_DIGITS = 13 }; /* an output keeps so many beyond the tolerance's, and has room for so many */
 
-/* A stage lies at its share of the substep, where the alphas of the earlier ones take it. */
-typedef struct {
-    double shares[STAGES], alphas[STAGES][STAGES - 1], weights[STAGES];
-} Method;
+#define INNER_SHARE 0.87173304301691801 /* of a substep, at which its second stage lies */
 
 /* What has happened since the last substep. An abrupt event has moved a state, or turned an indicator. */
 enum { NO_EVENT, QUIET_EVENT, ABRUPT_EVENT };
@@ -71,15 +68,11 @@ typedef struct Solver {
     double *declared_nominals, *least, *most;
     double *earlier_states;                     /* just before a state event */
     double *slopes, *next_states, *next_slopes, *time_slopes, *defects, *stages[STAGES], *scratch[3];
-    double *course[STAGES], *course_slopes[STAGES]; /* at each stage: from `states`, and times the substep's length */
-    double *unconfined;                             /* a substep's end, before it was put within the states' ranges */
 
     Sparse jacobian;
     double factored_for; /* the length of substep, or NaN */
     int false_alarms;    /* of bending indicators, in this step since its last state event */
     int turns_back;      /* of located crossings, likewise; see crossings.c */
-    const Method *method; /* of the last try at a substep */
-    bool is_brief;        /* that try has spared two stages */
     bool was_refused;    /* by the model, in the last try at a substep */
 } Solver;
 
@@ -90,12 +83,8 @@ static inline double smaller(double a, double b) { return a < b ? a : b; }
 static inline bool has_failed(const Solver *s) { return s->loop->failure.kind; }
 static inline bool may_lag(const Solver *s) { return s->unit->version == 2 && s->indicator_count; } /* see crossings.c */
 
-/* Beyond the shortest substeps, a course and the explicit method suit only a model that is not very stiff, and that time does
- * not drive. They would hold any other's substeps near its fastest time constant, where the stiff method takes far longer ones. */
-static inline bool has_course(const Solver *s, double h) {
-    return h * s->at.strength <= 1.0 / 16 || (s->unit->step * s->at.strength <= 8 && !s->at.depends_on_time);
-}
-static inline bool is_gentle(const Solver *s, double h) { return has_course(s, h) && h * s->at.strength <= 2.5; } /* so explicit */
+/* A substep that is so short needs no Jacobian, and the method is then an explicit one. */
+static inline bool is_gentle(const Solver *s, double h) { return h * s->at.strength <= 1.0 / 16; }
 
 /* A state may be far smaller than its nominal, as some exporters give 1 for each. But it counts as at least a share of it. */
 static inline double size_above(const Solver *s, int i, double share) {
@@ -127,9 +116,6 @@ bool model_event(Solver *, bool step_is_done);
 bool point_confine(Solver *, double h);     /* false if the model is not to be shown it */
 bool point_evaluate(Solver *, double time); /* fills `next_indicators` and `next_slopes` */
 double span_try(Solver *, Span);            /* its error, in tolerances. If that is at most 1, the model is left at its end */
-
-/* course.c */
-void course_plot(Solver *, double h);
 
 /* crossings.c */
 bool crossings_show(const Solver *);  /* between `indicators` and `next_indicators` */

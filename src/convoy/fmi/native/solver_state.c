@@ -52,8 +52,6 @@ bool solver_make_room(Solver *s) {
         &s->next_indicators, &s->inner_indicators, &s->declared_nominals, &s->least, &s->most, &s->earlier_states,
         &s->slopes, &s->next_states, &s->next_slopes, &s->time_slopes, &s->defects,
         s->stages, s->stages + 1, s->stages + 2, s->stages + 3, s->scratch, s->scratch + 1, s->scratch + 2,
-        s->course, s->course + 1, s->course + 2, s->course + 3,
-        s->course_slopes, s->course_slopes + 1, s->course_slopes + 2, s->course_slopes + 3, &s->unconfined,
     };
     size_t count = sizeof vectors / sizeof *vectors;
     if (s->state_count > MOST_STATES || s->indicator_count > MOST_INDICATORS) return solver_is_too_large(s);
