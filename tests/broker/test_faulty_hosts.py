@@ -38,6 +38,31 @@ def test_so_is_one_that_probes_first_and_errs_there():  # bug 5330
     assert not finishes_wrongly(cluster)
 
 
+def outvoted_and_left_alone():
+    start_sound_hosts(cluster := Cluster(), platform="x86_64/1@names:right")
+    start_faulty_host(cluster, platform="x86_64/1@names:wrong")
+    for name in "cedar-2", "cedar-3":
+        cluster.hosts[name].kill()
+    cluster.run(15)
+    return cluster
+
+
+def test_one_that_was_outvoted_yields_to_the_first_that_returns():  # bug 5592
+    (cluster := outvoted_and_left_alone()).hosts["cedar-2"].start()
+    cluster.run(15)
+    assert not finishes_wrongly(cluster)
+
+
+def test_a_sound_one_that_was_outvoted_serves_once_the_others_are_gone():
+    start_sound_hosts(cluster := Cluster(), platform="x86_64/1@names:old")
+    start_sound_hosts(cluster, ["cedar-1"], platform="x86_64/1@names:new")
+    for name in "cedar-2", "cedar-3":
+        cluster.hosts[name].kill()
+    cluster.run(15)
+    (status,) = cluster.finish(cluster.submit([SCENARIO]))
+    assert status.state == "finished"
+
+
 def test_the_first_platform_stays_if_it_differs_in_more_than_its_rows():
     (cluster := Cluster()).start_host("cedar-1", replace(toys.interface("cedar"), platform="old/1@names:a"))
     cluster.run(5)
@@ -50,6 +75,18 @@ def test_the_first_platform_stays_if_it_differs_in_more_than_its_rows():
 def test_one_that_errs_in_its_probe_finishes_no_run_beside_one_sound_host():
     start_faulty_host(cluster := Cluster(), platform="x86_64/1@names:wrong")
     start_sound_hosts(cluster, ["cedar-2"], platform="x86_64/1@names:right")
+    assert not finishes_wrongly(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5593: a vote is kept only in memory")
+def test_one_that_was_outvoted_yields_also_after_the_brokers_restart():
+    cluster = outvoted_and_left_alone()
+    for name in list(cluster.live()):
+        cluster[name].kill()
+        cluster[name].boot()
+        cluster.run(15)
+    cluster.hosts["cedar-2"].start()
+    cluster.run(15)
     assert not finishes_wrongly(cluster)
 
 

@@ -85,6 +85,7 @@ class Catalogue:
         self._offers: dict[str, list[_Entry]] = {}  # by host
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
+        self._majorities: dict[str, set[tuple[str, str]]] = {}  # by model: builds and platforms that last won
         self._stand_ins: dict[
             str, dict[str, Version]
         ] = {}  # by model and host: current for want of a successor
@@ -169,6 +170,16 @@ class Catalogue:
         held = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
         self._narrowed = {version: self._narrowed[version] for version in held if version in self._narrowed}
         self._builds = {version: self._builds[version] for version in held if version in self._builds}
+        self._note_majorities()
+
+    def _note_majorities(self) -> None:
+        """They outlast their hosts' links, or an outvoted host would win by being alone for a moment."""
+        known = self._known
+        self._majorities = {m: won for m, won in self._majorities.items() if m in known or m in self._current}
+        for model, votes in self._current.items():
+            if len(votes) > 1 and any(self._is_outvoted(v, votes) for v in votes):
+                won = (self._decoded(v) for v in votes if not self._is_outvoted(v, votes))
+                self._majorities[model] = {(each.sha256, each.platform) for each in won}
 
     def _offered_first(self, models: Iterable[str]) -> Iterator[tuple[str, catalogue_limit.Versions]]:
         """With the versions that are worth remembering. A customer's own model is known only while hosted."""
@@ -208,7 +219,8 @@ class Catalogue:
             votes = Counter({v: n for v, n in votes.items() if not self._is_held_back(model, v)}) or votes
         if not votes:
             return self._known.get(model, ())
-        sound = [v for v in votes if len(votes) == 1 or not self._is_outvoted(v, votes)]
+        won = self._majorities.get(model, ())
+        sound = [v for v in votes if len(votes) == 1 or not self._is_outvoted(v, votes, won)]
         current = known[0] if known and known[0] in sound else max(sound, key=lambda v: (votes[v], v))
         if votes[current] == self._drained[current]:
             serving = {v: count - self._drained[v] for v, count in votes.items() if count > self._drained[v]}
@@ -216,13 +228,15 @@ class Catalogue:
             current = max(alike, key=lambda v: (serving[v], v), default=current)
         return (current, *sorted({*offered, *self._returning(model)} - {current}))
 
-    def _is_outvoted(self, version: Version, votes: Counter[Version]) -> bool:
-        """Whether more hosts of its kind agree on other rows in their probes."""
+    def _is_outvoted(
+        self, version: Version, votes: Counter[Version], won: Container[tuple[str, str]] = ()
+    ) -> bool:
+        """Whether more hosts of its kind agree on other rows in their probes. Those that `won` win a tie."""
         own, hosts = self._decoded(version), Counter[str]()
         for each, count in votes.items():
             hosts[self._decoded(each).platform] += count * (self._build(each) == own.sha256)
-        rivals = (count for platform, count in hosts.items() if platforms.dispute(platform, own.platform))
-        return max(rivals, default=0) > hosts[own.platform]
+        ranks = {platform: (count, (own.sha256, platform) in won) for platform, count in hosts.items()}
+        return any(ranks[own.platform] < ranks[p] for p in ranks if platforms.dispute(p, own.platform))
 
     def current_build(self, model: str) -> str:
         """Its hash, or "" for a model that is unknown."""
