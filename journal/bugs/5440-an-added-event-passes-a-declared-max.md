@@ -6,8 +6,8 @@
 
 **Cause.** `_allowed` knows a wire's factor and offset, but no events. The checker misses it, as it drops the rule for an input that has any event.
 
-**Fix.** Such an input is exact, if it declares a limit. The checker now keeps its rule for inputs with events.
+**Fix.** Its limits follow its events step by step. The checker now keeps its rule for inputs with events. At first such an input was exact for the whole run, which caused 5590 and 5591.
 
-**Cost.** Its loop takes fewer steps a round trip, and such a scenario's rows change within their bands. Limits that follow the events step by step would keep the band, but need a table in the scouts, the master and the reference.
+**Cost.** Such a scenario's rows can change within their bands.
 
 **Test.** `test_an_input_with_an_added_event_keeps_its_declared_limit`.

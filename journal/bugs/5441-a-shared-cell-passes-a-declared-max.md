@@ -8,6 +8,6 @@
 
 **Fix.** A cell whose inputs have two different limits on one side is exact.
 
-**Cost.** As for 5440. Equal limits, or a `min` beside a `max`, keep their band.
+**Cost.** Its loop takes fewer steps a round trip, and its rows change within their bands. Equal limits, or a `min` beside a `max`, keep their band.
 
 **Test.** `test_an_input_keeps_its_declared_limit_while_its_signal_is_beyond_anothers`.

@@ -9,6 +9,7 @@ from within.test_models import SUPPLIERS, columns, offers, on_a_master, plain, s
 from convoy.client.results.selection import Selection
 from convoy.reference.results import reference_results
 from convoy.scenario.model.within import Within
+from convoy.scenario.resolve.agreement import agreement
 from convoy.scenario.resolve.resolver import resolve
 
 LOOP = """step = 0.01
@@ -45,6 +46,35 @@ def test_an_input_with_an_added_event_keeps_its_declared_limit(tmp_path):
     text = LOOP % "" + 'events = [{input = "b.v", at = 0, add = 0.3}]'
     assert most_given(tmp_path, model, text, None) <= 0.9
     assert most_given(tmp_path, model, text, BAND) <= 0.9
+
+
+@pytest.mark.parametrize("other", ["", 'max="0.9"'], ids=["alone", "beside another limit"])
+@pytest.mark.parametrize("stride", [1, 3])
+def test_a_limit_follows_its_events_step_by_step(tmp_path, other, stride):  # bug 5590
+    model = model_of(tmp_path, top=0.6, limit='max="0.9"', other=other)
+    text = (LOOP % ', {from = "a.y", to = "b.w"}').replace("stop = 10", "stop = 9.9")
+    text = text.replace('"birch/m"', f'"birch/m", step = {stride / 100}')
+    text += """events = [
+        {input = "b.v", at = 0.3, until = 1.5, add = 0.3},
+        {input = "b.v", at = 6, add = 0.25},
+        {input = "b.v", at = 6.3, until = 8.1, add = 0.04999},
+    ]"""
+    scenario = scenario_of(tmp_path, text, Within(1e-3, 0.1, 256))
+    plan = resolve(scenario, offers(model))
+    assert len(plan.coupled.banded) == 2
+    assert 0.8999 < columns(plan, model, plain(plan, model))["b.got"].max() <= 0.9
+    log, _ = on_a_master(scenario, model, tmp_path)
+    assert log.status().state == "finished", log.status().error
+
+
+def test_a_late_added_event_changes_nothing_before_it(tmp_path):  # bugs 5590, 5591
+    model, band = model_of(tmp_path, limit='min="-100"'), Within(1e-5, 0.1, 100)
+    texts = LOOP % "", LOOP % "" + 'events = [{input = "b.v", at = 8, add = -0.5}]'
+    parent, branch = (resolve(scenario_of(tmp_path, text, band), offers(model)) for text in texts)
+    assert branch.coupled.banded == parent.coupled.banded
+    assert agreement(parent, branch).step == 800
+    before, now = (columns(plan, model, plain(plan, model))["b.got"] for plan in (parent, branch))
+    assert (before != now).argmax() == 801
 
 
 def test_an_input_keeps_its_declared_limit_while_its_signal_is_beyond_anothers(tmp_path):

@@ -2,7 +2,7 @@
 
 from convoy.scenario.model.schedule import Schedule
 
-_Pin = tuple[int, bool, tuple[float, float], Schedule, int, float, float, float, bool]
+_Pin = tuple[int, bool, tuple[float, float], bytes, Schedule, int, float, float, float, bool]
 
 class Span:
     """The passes and guesses of one span. Its members are the coupled units, in their groups' order."""
@@ -25,7 +25,8 @@ class Span:
         """A signal has its form, its nominal, and its least and largest value. Tables' come last.
 
         A member has the number of its signals, its stride, and a pin for each cell of its input row. A pin
-        has its signal, whether it is banded, its limits if so, and then all that `Source.reading` gives.
+        has its signal, whether it is banded, its limits if so, its `moved_limits` or nothing, and then all
+        that `Source.reading` gives.
         The `steps` are the first of the `rows`, the one before the span, and the last of both.
         """
 

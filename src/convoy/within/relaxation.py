@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.model.widening import form_of
-from convoy.scenario.model.within import CHANGE_ROWS
+from convoy.scenario.model.within import CHANGE_ROWS, Coupled
 from convoy.scenario.semantics.table_sampling import table_rows
 from convoy.within._native import Span
 
@@ -80,6 +80,17 @@ def widened_extents(extents: Extents | None, signals: Cells) -> Extents:
     high = np.maximum(high, values.max(0, initial=-np.inf, where=is_finite))
     widened: Extents = np.array([low, high]) + 0.0  # machines differ in which zero is the lesser
     return widened
+
+
+def moved_limits(coupled: Coupled, first_step: int, count: int) -> dict[int, NDArray[np.float64]]:
+    """By place in `banded`, if events move its limits in these steps: a row for each, NaN if exact."""
+    found = {}
+    for each in coupled.moved:
+        if (first := max(each.first_step - first_step, 0)) < (end := min(each.end_step - first_step, count)):
+            if each.place not in found:
+                found[each.place] = np.tile(coupled.limits[each.place], (count, 1))
+            found[each.place][first:end] = each.limits or np.nan
+    return found
 
 
 class Relaxation:
@@ -205,6 +216,8 @@ def _new_span(plan: Plan, done_step: int, last_step: int, history: Cells, extent
             places |= {(producer, cell): at for at, cell in enumerate(cells, len(places))}
             signals += [(form_of("Int64"), 1.0, 0.0, 0.0)] * len(cells)  # no model sees them
     limits = dict(zip(coupled.banded, coupled.limits, strict=True))
+    tables = moved_limits(coupled, done_step + 1, last_step - done_step)
+    moved = {coupled.banded[place]: table.tobytes() for place, table in tables.items()}
     members = [
         (
             sum(signal.group == index for signal in coupled.signals),
@@ -214,6 +227,7 @@ def _new_span(plan: Plan, done_step: int, last_step: int, history: Cells, extent
                     places[source.producer, source.cell],
                     (index, cell) in limits,
                     limits.get((index, cell), (0.0, 0.0)),
+                    moved.get((index, cell), b""),
                     *source.reading,
                 )
                 for cell, source in enumerate(group.sources)

@@ -15,7 +15,7 @@ from convoy.master.exact.marks import Marks
 from convoy.master.exact.sheet import Sheet
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.model.within import CHANGE_ROWS, LOCKSTEP_STEPS
-from convoy.within.relaxation import Accepted, Cells, Extents, widened_extents
+from convoy.within.relaxation import Accepted, Cells, Extents, moved_limits, widened_extents
 
 Values = NDArray[np.float64]
 
@@ -53,6 +53,7 @@ class Bands:
         signals = self.signals(span.last_step, steps + CHANGE_ROWS)
         width = cache(lambda place: self._width(signals, place)[-steps - 1 : -1])
         places = {(signal.group, signal.cell): at for at, signal in enumerate(self._coupled.signals)}
+        moved = moved_limits(self._coupled, span.first_step, steps)
         for index, (columns, cells) in self._coupled.banded_by_group().items():
             group = self.groups[index].group
             exact = np.frombuffer(self._sheet.exact_inputs(index, span.first_step, steps), np.float64)
@@ -60,11 +61,12 @@ class Bands:
             given = span.inputs[:steps, columns].view(np.float64)
             read = [places[group.sources[cell].producer, group.sources[cell].cell] for cell in cells]
             widths = np.column_stack([width(place) for place in read])
-            low, high = np.array(self._coupled.limits)[columns].T
+            limits = (moved.get(place, [self._coupled.limits[place]]) for place in columns)
+            low, high = np.stack(np.broadcast_arrays(*limits)).T
             with np.errstate(all="ignore"):
                 passes = ((given < low) & (exact >= low)) | ((given > high) & (exact <= high))
                 is_near = (abs(given - exact) <= widths) & (exact != np.rint(exact))
-                fits = (given == exact) | (is_near & ~passes)
+                fits = (given == exact) | (is_near & ~passes & ~np.isnan(low))
             stride = group.spec.units[0].stride
             if not fits[-span.first_step % stride :: stride].all():
                 raise AssertionError(f"an input of {group.spec.units[0].name} lies outside its band")

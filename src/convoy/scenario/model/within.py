@@ -43,6 +43,15 @@ class Signal(Struct, frozen=True, array_like=True):
     nominal: float
 
 
+class Moved(Struct, frozen=True, array_like=True):
+    """The limits of a banded input in some steps in which events add to it."""
+
+    place: int  # in `banded`
+    first_step: int
+    end_step: int
+    limits: tuple[float, float] | None  # None if it is exact there
+
+
 class Coupled(Struct, frozen=True):
     """The units that lie in a loop across suppliers, or feed one. Each is a group, and all are one stage.
 
@@ -57,6 +66,7 @@ class Coupled(Struct, frozen=True):
     limits: tuple[tuple[float, float], ...]  # for each: its declared min and max, in its signal's unit
     # The groups of large models. They go only in every third round, and linear models stand in for them.
     costly: tuple[int, ...] = ()
+    moved: tuple[Moved, ...] = ()
 
     def span_end(self, done_step: int) -> int:
         """Of the next step's span, unless the run ends sooner, or it takes too many rounds."""

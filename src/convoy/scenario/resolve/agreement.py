@@ -78,10 +78,12 @@ def _lasting(plan: Plan) -> Plan:
     """Without what changes no row, or only later ones.
 
     Endings only cut rows off. A date is inherited where that is allowed, and checked by replay where not.
+    Limits move only with events, which are compared step by step.
     """
     return replace(
         plan, groups=tuple(map(_group, plan.groups)), tables=tuple(map(_table, plan.tables)), name="",
         steps=0, columns=(), connections=(), stated=Stated(), rules=Rules(), endings=(), needs=(), date=None,
+        coupled=plan.coupled and replace(plan.coupled, moved=()),
     )  # fmt: skip
 
 

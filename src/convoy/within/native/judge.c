@@ -44,7 +44,7 @@ static bool took_right_inputs(const Relaxation *r, const Member *member, Size st
     for (const Pin *pin = member->pins; step % member->stride == 0 && pin < member->pins + member->pin_count; pin++, took++) {
         Cell exact = exact_input(r, pin, r->gave, step);
         if (exact == *took) continue;
-        if (failed_in(member, step) || !may_take(pin, *took, exact, band_of(r, r->signals + pin->signal))) return false;
+        if (failed_in(member, step) || !may_take(r, pin, step, *took, exact, band_of(r, r->signals + pin->signal))) return false;
     }
     return true;
 }

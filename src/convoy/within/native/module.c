@@ -7,6 +7,7 @@ enum { MOST_SIGNALS = 16384 };
 
 static void span_free(Relaxation *r) {
     for (Member *member = r->members; member < r->members + r->member_count; member++) {
+        for (int p = 0; member->pins && p < member->pin_count; p++) PyMem_Free(member->pins[p].moved);
         PyMem_Free(member->pins), PyMem_Free(member->took), PyMem_Free(member->guessed);
         PyMem_Free(member->grams), PyMem_Free(member->weights);
     }
@@ -21,13 +22,20 @@ static void *zeros(Size count, size_t size) {
 
 static bool read_pin(const Relaxation *r, Pin *pin, PyObject *fields) {
     Conversion *change = &pin->conversion;
-    if (!PyArg_ParseTuple(fields, "ip(dd)" SCHEDULE_FORMAT "idddp", &pin->signal, &pin->is_banded, &pin->minimum, &pin->maximum,
-                          SCHEDULE_FIELDS(pin->schedule), &change->form, &change->resolution, &change->factor, &change->offset,
-                          &change->narrow))
+    const char *moved;
+    Size size;
+    if (!PyArg_ParseTuple(fields, "ip(dd)y#" SCHEDULE_FORMAT "idddp", &pin->signal, &pin->is_banded, &pin->minimum, &pin->maximum,
+                          &moved, &size, SCHEDULE_FIELDS(pin->schedule), &change->form, &change->resolution, &change->factor,
+                          &change->offset, &change->narrow))
         return false;
     if (pin->signal < 0 || pin->signal >= (pin->is_banded ? r->own_signals : r->signal_count) || !schedule_is_sound(&pin->schedule) ||
         schedule_row(&pin->schedule, r->first + 1, schedule_count(&pin->schedule, r->first + 1) - 1) < r->base)
         return refuse(NULL, "no such pin");
+    if (size) {
+        if (size != 2 * (r->last - r->first) * (Size)sizeof(double)) return refuse(NULL, "no such limits");
+        if (!(pin->moved = zeros(size, 1))) return false;
+        memcpy(pin->moved, moved, size);
+    }
     change->scales = change->resolution != 0;
     pin->computes = change->scales || change->form != DOUBLE_FORM || pin->schedule.average;
     pin->reading.form = !pin->computes ? r->signals[pin->signal].reading.form : change->narrow ? SINGLE_FORM : DOUBLE_FORM;

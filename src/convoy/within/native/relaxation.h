@@ -36,6 +36,7 @@ typedef struct {
     Conversion conversion;
     int computes, is_banded;
     double minimum, maximum; /* as its model declares them, in the signal's unit */
+    double *moved;           /* both for each step of the span, if events move them. NaNs allow no band */
     Conversion reading; /* of the cell that the unit gets */
     double gain;        /* from the signal's unit to that cell's */
 } Pin;
@@ -95,11 +96,13 @@ static inline double size_of(const Signal *signal) {
 }
 
 /* Whether a pin may get `given` for `exact`. A whole number may be a gear or a flag, which its model compares. */
-static inline bool may_take(const Pin *pin, Cell given, Cell exact, double band) {
+static inline bool may_take(const Relaxation *r, const Pin *pin, Size step, Cell given, Cell exact, double band) {
     double value = as_double(given), right = as_double(exact);
     if (given == exact) return true;
     if (!pin->is_banded || !(fabs(right - value) <= band) || is_whole(right)) return false;
-    return (value >= pin->minimum || right < pin->minimum) && (value <= pin->maximum || right > pin->maximum);
+    const double *moved = pin->moved ? pin->moved + 2 * (step - r->first - 1) : NULL;
+    double minimum = moved ? moved[0] : pin->minimum, maximum = moved ? moved[1] : pin->maximum;
+    return (value >= minimum || right < minimum) && (value <= maximum || right > maximum);
 }
 
 /* A failure counts only on its step's exact inputs, as a limit that no file declares may lie within a band. */

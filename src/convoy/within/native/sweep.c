@@ -18,11 +18,11 @@ static void find_scales(Relaxation *r) {
 }
 
 /* A unit keeps its last pass for as long as all that pass's inputs still lie in their bands. */
-static bool keeps_inputs(const Member *member, Size step, const Cell *old, const Cell *new, const double *bands) {
+static bool keeps_inputs(const Relaxation *r, const Member *member, Size step, const Cell *old, const Cell *new, const double *bands) {
     for (int p = 0; p < member->pin_count; p++) {
         const Pin *pin = member->pins + p;
         if (old[p] == new[p]) continue;
-        if (!pin->is_banded || failed_in(member, step) || !may_take(pin, old[p], new[p], bands[pin->signal])) return false;
+        if (!pin->is_banded || failed_in(member, step) || !may_take(r, pin, step, old[p], new[p], bands[pin->signal])) return false;
     }
     return true;
 }
@@ -45,7 +45,7 @@ static void guess_inputs(const Relaxation *r, Member *member, Size step, const d
     }
     for (int p = 0; p < member->pin_count; p++) new[p] = exact_input(r, member->pins + p, r->guesses, step);
     if (step <= member->changed && step <= member->answered + member->has_failed) {
-        if (keeps_inputs(member, step, old, new, bands)) {
+        if (keeps_inputs(r, member, step, old, new, bands)) {
             memcpy(new, old, size);
             return;
         }
@@ -55,7 +55,7 @@ static void guess_inputs(const Relaxation *r, Member *member, Size step, const d
         const Pin *pin = member->pins + p;
         if (!pin->is_banded || !r->signals[pin->signal].trend) continue;
         Cell rounded = shortened(new[p], bands[pin->signal]);
-        if (may_take(pin, rounded, new[p], bands[pin->signal])) new[p] = rounded;
+        if (may_take(r, pin, step, rounded, new[p], bands[pin->signal])) new[p] = rounded;
     }
 }
 
