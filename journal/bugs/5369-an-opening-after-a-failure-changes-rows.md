@@ -1,17 +1,15 @@
-# 5369: An opening after another unit's failure changes rows (fixed)
+# 5369: An opening after another unit's failure changes rows (open)
 
 **Found** by the tester of the fixes to clocks. 0.7.0 has it too.
 
 **How it shows.** A run fails at step 300. An upstream unit has run ahead, and turned open at step 320. 179 of the rows that the run keeps are on the host's clock, and wrong.
 
-**Cause.** `Blame._open` defers an opening only if the plan has a stop, though a failure also ends a run.
+**Cause.** `Blame._open` defers an opening only if the plan has a stop, or the failure is known already.
 
-**Fix.** Every opening is deferred, in any run, as a failure is.
+**A fix that was undone** deferred every opening. Runs that had finished then failed ([5582](5582-an-opening-beside-a-slow-unit.md)), and others took three times as long ([5583](5583-openings-took-turns.md)). This bug touches only runs that fail anyway, so it is the lesser one.
 
-**Not taken.** Deleting `withholds_rows` too. Rows before the opening would then always be saved on the run's clock, and every run whose rows follow the clock would fail (bug 5368). Its 10 s decide only whether such a run finishes or fails.
+Its first version also took back drafts. A slow run with one seat then lost all its work at each opening, which seed 7000004 of `sim.system` showed. Runs with stops still keep their drafts.
 
-**Cost.** An opening before the first stored step begins the whole run again, and not just its group. A later one waits until all groups have come so far, and until those rows are saved, unless all are drafts.
+**What a fix needs.** Until all groups have reached the opening, rows may go to the log only as drafts, however long that takes. A new master must know that too. If the opening counts, the votes for those rows must go.
 
-**A wrong first version** also took back drafts. A slow run with one seat then lost all its work at each opening, which seed 7000004 of `sim.system` showed.
-
-**Test.** `test_an_opening_after_another_units_failure_changes_no_row` and `test_turning_open_after_a_failure_does_not_count`.
+**Test.** `test_an_opening_after_another_units_failure_changes_no_row` and the plain chains of `test_turning_open_after_a_failure_does_not_count`, which are expected to fail. `test_turning_open_after_a_known_failure_does_not_count` passes.

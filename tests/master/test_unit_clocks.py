@@ -23,6 +23,8 @@ SUPPLIERS = ["ash", "birch"]
 WARM, DEED, WRONG, STEPS = 400, 620, 660, 700
 RING = toys.ring(SUPPLIERS, STEPS)
 CHAIN = replace(RING, connections=RING.connections[1:])
+APART = replace(RING, connections=())
+ADVANCE = toys.ToyGroup.advance
 
 
 @pytest.fixture(autouse=True)
@@ -95,6 +97,15 @@ class Night:
             world.supplier(name, exact_state=True, **{"hosts": 3, "recovery_target_s": 0.1, **settings})
         self.hosts = [host for host in world.hosts.values() if host.config.supplier == "birch"]
         self.log = world.submit(scenario, scouts=False)
+
+    def slow_down(self, monkeypatch, unit):
+        def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
+            return advance(group, inputs, 1 if group.spec.units[0].name == unit else count, *more)
+
+        monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+        for host in self.world.hosts.values():
+            if RING.units[unit].model.startswith(host.config.supplier):
+                host.slice_s = 0.1
 
     def warm_up(self):
         self.world.until(lambda: self.log.status().saved_step >= WARM)
@@ -210,13 +221,48 @@ def test_turning_open_before_it_does(monkeypatch, shape, seats, earlier):
 @pytest.mark.parametrize("seats", [None, 1])
 @pytest.mark.parametrize("deed_step", [2, 3, 5])
 def test_a_stop_that_never_fires_saves_no_row_on_a_clock_that_is_lost(monkeypatch, shape, seats, deed_step):
-    never = replace(shape, stops={"never": Check(signal="u1.switch", max=2)})
     night = Night(monkeypatch, opens, shape, wrong_step=1)
     night.policy()
     _, on_the_hosts_clock = night.end()
     assert on_the_hosts_clock != toys.lockstep(shape)
-    night = Night(monkeypatch, opens, never, deed_step, wrong_step=1, seats=seats)
+    night = Night(monkeypatch, opens, never_stopping(shape), deed_step, wrong_step=1, seats=seats)
     assert night.end() == ("finished", on_the_hosts_clock)
+
+
+def never_stopping(shape):
+    return replace(shape, stops={"never": Check(signal="u1.switch", max=2)})
+
+
+WITH_A_STOP = pytest.mark.xfail(strict=True, reason="bug 5585: a run with stops defers its openings")
+
+
+@pytest.mark.parametrize(
+    "shape", [CHAIN, pytest.param(never_stopping(CHAIN), marks=WITH_A_STOP)], ids=["plain", "stop"]
+)
+def test_a_slow_reader_saves_no_row_on_a_clock_that_is_lost(monkeypatch, shape):  # bug 5582
+    night = Night(monkeypatch, opens, CHAIN, wrong_step=120)
+    night.policy()
+    _, on_the_hosts_clock = night.end()
+    assert on_the_hosts_clock != toys.lockstep(CHAIN)
+    monkeypatch.setattr(toys.ToyGroup, "advance", ADVANCE)
+    night = Night(monkeypatch, opens, shape, deed_step=300, wrong_step=120)
+    night.slow_down(monkeypatch, "u0")
+    assert night.end() == ("finished", on_the_hosts_clock)
+
+
+@pytest.mark.parametrize(
+    "shape", [APART, pytest.param(never_stopping(APART), marks=WITH_A_STOP)], ids=["plain", "stop"]
+)
+def test_an_opening_begins_no_other_group_again(monkeypatch, shape):  # bug 5583
+    started = []
+
+    def start(group, start=toys.ToyGroup.start):
+        started.append(group)
+        return start(group)
+
+    monkeypatch.setattr(toys.ToyGroup, "start", start)
+    assert Night(monkeypatch, opens, shape, deed_step=3, wrong_step=0).end()[0] == "finished"
+    assert len({group for group in started if group.spec.units[0].name == "u0"}) == 2
 
 
 def failing_at(step, shape):
@@ -225,10 +271,32 @@ def failing_at(step, shape):
     return replace(shape, units=units)
 
 
-@pytest.mark.parametrize("shape", [RING, CHAIN], ids=["loop", "chain"])
+@pytest.mark.xfail(strict=True, reason="bug 5584: an opening is counted before its step has been attempted")
+def test_turning_open_in_the_step_of_a_slow_units_failure_does_not_count(monkeypatch):
+    night = Night(monkeypatch, opens, never_stopping(failing_at(50, APART)), deed_step=50, wrong_step=1)
+    night.slow_down(monkeypatch, "u0")
+    assert night.end() == ("failed", toys.lockstep(APART)[:50])
+
+
+@pytest.mark.parametrize("later", [0, 1, 20])
+def test_turning_open_after_a_known_failure_does_not_count(monkeypatch, later):
+    night = Night(monkeypatch, opens, failing_at(50, APART), deed_step=50 + later, wrong_step=1)
+    night.slow_down(monkeypatch, "u1")
+    assert night.end() == ("failed", toys.lockstep(APART)[:50])
+    assert not night.times_s
+
+
+RUNS_AHEAD = pytest.mark.xfail(strict=True, reason="bug 5369: an opening waits for no unknown failure")
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [RING, never_stopping(CHAIN), pytest.param(CHAIN, marks=RUNS_AHEAD)],
+    ids=["loop", "stop", "chain"],
+)
 @pytest.mark.parametrize("seats", [None, 1])
 @pytest.mark.parametrize("later", [1, 20])
-def test_turning_open_after_a_failure_does_not_count(monkeypatch, shape, seats, later):  # bug 5369
+def test_turning_open_after_a_failure_does_not_count(monkeypatch, shape, seats, later):
     scenario = failing_at(150, shape)
     night = Night(monkeypatch, opens, scenario, deed_step=150 + later, wrong_step=1, seats=seats)
     assert night.end() == ("failed", toys.lockstep(shape)[:150])

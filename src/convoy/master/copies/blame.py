@@ -138,9 +138,10 @@ class Blame:
             self._supervisor.drop(copy)
 
     def _open(self, copy: Copy, mishap: Mishap) -> None:
-        """The run first ends before that step, as for a failure, since the unit's clock is at stake."""
+        """If a stop or a known failure may make it moot, the run first ends before that step."""
         slot, plan = copy.slot, self._exact.plan
-        if copy.role is Role.WORKING and slot.marks.real < mishap.step <= plan.steps:
+        may_be_moot = plan.endings or (self._exact.failure() and self._exact.end_step < mishap.step)
+        if may_be_moot and copy.role is Role.WORKING and slot.marks.real < mishap.step <= plan.steps:
             self._exact.fail(opening := Failure(mishap.step, slot.marks.index, ""))
             self._openings[opening], self._opened_s = (copy, mishap.unit), self._clock.now_s
         else:
