@@ -13,7 +13,7 @@ from convoy.master.exact import marks
 from convoy.master.lockstep import Lockstep
 from convoy.master.run import Run
 from convoy.master.surroundings import Clock
-from convoy.scenario.model.definition import Wire
+from convoy.scenario.model.definition import Unit, Wire
 from convoy.scenario.resolve.resolver import resolve
 from convoy.wire._native import digest
 from convoy.wire.messages.stepping import Outputs
@@ -195,6 +195,26 @@ def test_a_calm_run_of_a_large_batch_is_seldom_recalled_and_yet_saves_each_revie
         lags.append(status.computed_step - status.saved_step)
         assert not status.held_up
     assert len(recalls) <= 5 and lags.count(0) > 75
+
+
+BUSY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5622: each hop waits for a review")
+
+
+@pytest.mark.parametrize("running", [1, pytest.param(100, marks=BUSY)])
+def test_a_chain_keeps_up_with_the_lent_loop_that_it_reads(monkeypatch, running):
+    def review_gap_s(clock, *arguments, real=Clock.review_gap_s):
+        return real(dataclasses.replace(clock, running=running), *arguments)
+
+    monkeypatch.setattr(Clock, "review_gap_s", review_gap_s)
+    monkeypatch.setattr(Host, "has_images", True)
+    monkeypatch.setattr(Host, "is_pure", True)
+    world, ring = world_of(round_trip_s=0.06), toys.ring(SUPPLIERS, 10**6)
+    units = ring.units | {f"u{n}": Unit(f"{SUPPLIERS[n % 4]}/toy") for n in range(4, 10)}
+    wires = *ring.connections, *(Wire(f"u{n - 1}.x", f"u{n}.a") for n in range(4, 10))
+    log = world.submit(replace(ring, units=units, connections=wires), scouts=False, batch_runs=400)
+    world.run(60)
+    loop_step = world.masters._runs[log.job.id].roster.slots[0].marks.real
+    assert loop_step > 800 and loop_step - log.status().saved_step < 80  # which take 5 s
 
 
 def test_rare_reviews_do_not_pass_for_breaks_in_the_forecast(monkeypatch):  # bug 5540

@@ -284,7 +284,10 @@ class Run:
                 is_open = any(slot.working and slot.working.apart_s for slot in self.roster.slots)
                 is_pure = not any(slot.is_impure for slot in self.roster.slots)
                 calm_s = (clock.now_s - self._troubled_s) * is_pure
-                self._gap_s = clock.review_gap_s(self.is_lent, calm_s, is_open, self.job.batch_runs)
+                has_readers = any(stage.readers for stage in self.exact.stages)
+                self._gap_s = clock.review_gap_s(
+                    self.is_lent, calm_s, is_open, self.job.batch_runs, has_readers
+                )
                 self._review_s = clock.now_s + self._gap_s
                 self._confirm_s = clock.now_s + _CONFIRM_S if self._gap_s > 2 * _CONFIRM_S else inf
                 for loop in self._dataflow.loops.values():

@@ -43,16 +43,22 @@ class Clock:
         """Whether this broker delays its runs more than a host would that they might leave."""
         return self.lag_s >= _OVERLOADED_S
 
-    def review_gap_s(self, is_lent: bool, calm_s: float, is_open: bool, batch_runs: int) -> float:
+    def review_gap_s(
+        self, is_lent: bool, calm_s: float, is_open: bool, batch_runs: int, has_readers: bool
+    ) -> float:
         """Between two reviews of a run whose copies all work. Each recalls its loops; see `lockstep`.
 
         Its rows are saved up to a gap late, so the longest are for runs that have long been `calm`.
         A review is work for each of its hosts too, so its whole batch counts, whichever brokers lead that.
+        But not if a stage `has_readers`, since rows take a gap for each hop.
         """
-        calm_gap_s = self.calm_gap_s(calm_s, batch_runs)
-        longest_s = min(max(_CALM_SHARE * calm_s, _LONG_LOAN_S), _LONGEST_LOAN_S)
-        loan_s = min(max(self.running, batch_runs) * _LOAN_S_A_RUN, longest_s) * is_lent
-        gap_s = max(loan_s, _REVIEW_GAP_S * (self.running >= _MANY_RUNS or calm_gap_s >= _LONG_LOAN_S))
+        runs, most_s = max(self.running, batch_runs), _LONGEST_LOAN_S
+        if has_readers and is_lent:
+            runs, most_s, batch_runs = self.running, _LONGEST_CALM_S, 1
+        longest_s = min(max(_CALM_SHARE * calm_s, _LONG_LOAN_S), most_s)
+        is_calm = self.calm_gap_s(calm_s, batch_runs) >= _LONG_LOAN_S
+        loan_s = min(runs * _LOAN_S_A_RUN, longest_s) * is_lent
+        gap_s = max(loan_s, _REVIEW_GAP_S * (self.running >= _MANY_RUNS or is_calm))
         return min(gap_s, _OPEN_LOAN_S) if is_lent and is_open else gap_s
 
     def calm_gap_s(self, calm_s: float, batch_runs: int) -> float:
