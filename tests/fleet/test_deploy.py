@@ -2,6 +2,7 @@ import configparser
 import shlex
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -220,10 +221,19 @@ def test_a_deployment_that_gains_sites_before_its_first_start_serves(tmp_path): 
     assert deployment.may_found_again
 
 
-def test_the_units_commands_run_a_scenario_from_copied_folders(tmp_path):
+@pytest.fixture
+def shared():
+    """A port that is held for the brokers, as they bind it on all interfaces. Bug 5623."""
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        holder.bind(("0.0.0.0", 0))
+        yield f"{own_address().partition(':')[0]}:{holder.getsockname()[1]}"
+
+
+def test_the_units_commands_run_a_scenario_from_copied_folders(tmp_path, shared):
     scenarios, installed = write_example("exact", tmp_path / "example", steps=20), tmp_path / "installed"
     lines = [f'folder = "{installed}"', f'witness = "{tmp_path}/witness"', 'customers = ["korvath"]']
-    *addresses, shared = own_addresses(5)
+    addresses = own_addresses(4)
     for machine, own in {"a": addresses[:1], "b": addresses[1:2], "c": addresses[2:]}.items():
         lines += [f"[brokers.{machine}]", f"address = {own}", f"listen = {own}"]
     lines.append(f'shared_address = "{shared}"')
