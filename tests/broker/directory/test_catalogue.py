@@ -199,7 +199,7 @@ def test_a_versions_build_is_read_once_and_without_its_variables(why, monkeypatc
     for _ in range(10):
         list(catalogue.news())
         catalogue.offer("birch-1", [])
-    assert 1 <= len(types) <= 2 and Interface not in types
+    assert 1 <= len(types) <= len(catalogue.versions("ash/lag")) <= 3 and Interface not in types
 
 
 def test_a_version_is_not_kept_for_its_build_once_it_is_forgotten(traced):
@@ -212,3 +212,13 @@ def test_a_version_is_not_kept_for_its_build_once_it_is_forgotten(traced):
             for entry in list(catalogue.news()):
                 directory.apply(directory.version + 1, entry)
     assert traced()[0] < 10 * 500_000
+
+
+@pytest.mark.parametrize("wrong", "az")
+def test_a_run_that_pins_a_former_build_gets_the_majoritys(wrong):  # bug 5624
+    catalogue = Catalogue(Directory({}))
+    for number, rows in enumerate([wrong, "m", "m"]):
+        former = model("toy", sha256="e" * 64, platform=f"x86_64/1@names:{rows}")
+        catalogue.offer(f"ash-{number}", [model("toy"), structs.replace(former, current=False)])
+    platforms = [catalogue._decoded(each).platform for each in catalogue.versions("ash/toy")[1:]]
+    assert platforms == ["x86_64/1@names:m", f"x86_64/1@names:{wrong}"]

@@ -162,6 +162,20 @@ def test_a_parameter_for_a_model_that_is_gone_keeps_its_unit(plans):
         plans("units.p.parameters.most = 5", swap, models=PACKS[1:])
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 5625: its key is not compared")
+def test_a_swept_resolution_stays_with_its_unit_under_set(plans):
+    swept = 'sweep.grid.resolutions."p.load" = [0.1, 0.5]'
+    assert plans(ROUNDED, swept, "units.p.model=ash/alike")
+    with pytest.raises(Refused, match="written for"):
+        plans(ROUNDED, swept, "units.p.model=ash/new")
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 5626: only the base's spelling counts")
+def test_a_sheet_gives_a_parameter_again_in_any_letter_case(plans, tmp_path):
+    (tmp_path / "cases.csv").write_text("name,p.Most [W]\nhigh,6000\n")
+    assert plans("units.p.parameters.most = 5", 'units.p.model = "ash/new"\nsweep.cases = "cases.csv"')
+
+
 def test_the_reference_needs_no_replaced_model_for_a_limit(tmp_path):  # bug 5604
     definitions = '<UnitDefinitions><Unit name="kW"/></UnitDefinitions>'
     (lab := tiny.Lab(tmp_path)).model("m", [tiny.var("y", 2, "output", unit="kW")], definitions=definitions)

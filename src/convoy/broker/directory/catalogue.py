@@ -226,7 +226,10 @@ class Catalogue:
             serving = {v: count - self._drained[v] for v, count in votes.items() if count > self._drained[v]}
             alike = [version for version in serving if self._build(version) == self._build(current)]
             current = max(alike, key=lambda v: (serving[v], v), default=current)
-        return (current, *sorted({*offered, *self._returning(model)} - {current}))
+        others = sorted({*offered, *self._returning(model)} - {current})
+        if len(others) > 1:  # a pin takes the first that fits
+            others.sort(key=lambda v: v in offered and self._is_outvoted(v, offered, won))
+        return (current, *others)
 
     def _is_outvoted(
         self, version: Version, votes: Counter[Version], won: Container[tuple[str, str]] = ()
