@@ -1,5 +1,7 @@
 # Where a night's time goes
 
+The latest nights are [on a page of their own](nights-of-0.8.0.md).
+
 ## The questions
 
 Each was written before its machines were started.
