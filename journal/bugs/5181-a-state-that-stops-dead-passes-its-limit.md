@@ -1,11 +1,14 @@
-# 5181: A state that stops dead passes its declared limit (open)
+# 5181: A state that comes to rest passes its declared limit (open for indicators that only jump)
 
 **Found** by the second tester of the solver's fixes. 0.7.0 fails too. The fix of 5152 had cured it, and that of 5355 brought it back.
 
-**How it shows.** A tank that its model stops at `min = 0` fails its run on `sqrt(h)`, if the model has any state event, even an unrelated one.
+**How it showed.** A tank that its model stops at `min = 0` failed its run on `sqrt(h)`, if the model had any state event, even an unrelated one.
 
-**Cause.** `evaluate_end` lets such a state leave whenever the model has indicators, whether or not one would turn there.
+**Cause.** `evaluate_end` let such a state leave whenever the model had indicators, whether or not one would turn there.
 
-**Fix.** None yet. The state could go back to its edge if no indicator has turned, before any variable is read.
+**Fix.** It leaves only if an indicator may turn there (see 5449). That cures models whose indicators are smooth.
 
-**Test.** `test_a_state_that_stops_dead_at_its_limit_stays_within_it`, which is expected to fail with an indicator.
+**What is left.** OpenModelica's are -1 or 1, and FMI 2.0 does not say what they depend on. Two exports that differ only beyond the edge, one with an event there and one with an Error, give the same answers to every call inside it. No call is allowed after an Error.
+So a solver either misses the event in silence or fails the other model. Convoy fails, as CVode does.
+
+**Test.** `test_a_state_that_comes_to_rest_at_its_limit_stays_within_it`, which is expected to fail for an indicator that jumps. It replaces two tests. One had a constant indicator of 1 beside `sqrt(1 - x)`, and passed; that case is now one of the expected failures.

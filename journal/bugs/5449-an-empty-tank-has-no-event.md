@@ -1,11 +1,18 @@
-# 5449: A tank that drains to its declared limit has no event there (open)
+# 5449: A tank that drains to its declared limit had no event there
 
 **Found** while fixing 5355.
 
-**How it shows.** A tank with `der(h) = -sqrt(h)` and `min = 0` runs empty, but its `when h <= 0` never fires.
+**How it showed.** A tank with `der(h) = -sqrt(max(h, 0))` and `min = 0` ran empty, but its `when h <= 0` never fired. An OpenModelica export showed it too, where FMPy's CVode fires.
 
-**Cause.** A state that slows down to rest on its edge stays exactly there. Its indicator reaches 0 and never turns, so the solver enters no event.
+**Cause.** A state that slowed down to rest on its edge stayed exactly there. Its indicator reached 0 and never turned, so the solver entered no event.
 
-**Fix.** None yet. To let the state leave would bring 5152 back.
+**Fix.** One rule for a state that is put on its edge. It passes the edge by a sixteenth of the tolerance if it truly arrives, and an indicator may turn there.
+It arrives if its slope fades more slowly than its distance: two points inside tell that, as they told a dead stop before. An indicator may turn if its line from a point inside crosses zero, or if it only jumps.
+The way beyond is fixed, as the method's own overshoot can be 1e-11, which an indicator with hysteresis misses.
 
-**Test.** `test_a_tank_that_drains_is_seen_to_be_empty`, which is expected to fail.
+**Other ways.** An event at the edge itself does nothing for OpenModelica, whose relation is false at exactly 0. A look beyond the edge at the indicators alone saves nothing there, as that call works out the derivatives too, and it would miss an indicator that lags.
+
+**Cost.** An OpenModelica tank with a bare `sqrt(h)` and any state event now fails its run when it is empty, with the model's message, as it does in 0.7.0 and with CVode. Seen from inside its range it is the same as the guarded tank, so one of the two must lose, and a failure is better than wrong rows. That is part of 5181.
+Up to four evaluations in a substep that ends on an edge. The solver is version 3.
+
+**Test.** `test_a_tank_that_drains_is_seen_to_be_empty`, in `tests/fmi/run/test_solver_at_limits.py`.

@@ -232,4 +232,4 @@ def test_the_bits_are_those_of_the_solvers_version(start):
     """On every machine. If they change, plans must be told: raise VERSION, and add its digest."""
     group = start(0.01, **RESTLESS | {"y2": "fmod(x[2] * 0x1p52, 0x1p40)"})  # past the rounding
     rows = pack(take(group, [k % 7 for k in range(500)]))
-    assert hashlib.sha256(rows).hexdigest()[:16] == {2: "27e3a5ad735e5dac"}[solvers.VERSION]
+    assert hashlib.sha256(rows).hexdigest()[:16] == {3: "27e3a5ad735e5dac"}[solvers.VERSION]

@@ -232,8 +232,6 @@ bool jacobian_refresh(Solver *s, double h) {
     return !has_failed(s);
 }
 
-static bool is_stiff(const Solver *s, double h) { return h * s->at.strength > 0.5; }
-
 /* One that is too weak can hold the substeps at the edge of stability, where none fails. So it is probed now and then too. */
 bool jacobian_is_stale(Solver *s, double h) {
     if (!s->at.entry_count) return s->state_count;
@@ -256,17 +254,11 @@ void jacobian_in_time(Solver *s, double h) {
     }
 }
 
-/* Whether a state has kept a slope that is more than rounding noise, and has not moved by it. */
-static bool is_held(const Solver *s, int i, double h, double defect) {
-    double motion = h * s->slopes[i];
-    return fabs(defect - motion) < fabs(motion) / 4 && fabs(motion) > 0x1p-48 * size_of(s, i) * (1 + h * fabs(s->diagonal[i]));
-}
-
 /* A state can lose its stiffness within a substep, as when friction lets go. Its whole defect then counts as an error.
  * Gives the largest, in tolerances, or -1 if no probe was needed. A smaller defect is left to the next substep's probe. */
 double jacobian_doubt(Solver *s, double h, double end_time, const double *defects) {
     bool is_doubtful = false, is_any_held = false;
-    if (is_stiff(s, h)) EACH_STATE(i) is_doubtful |= fabs(defects[i]) > s->tolerance * size_of(s, i), is_any_held |= is_held(s, i, h, defects[i]);
+    if (is_stiff(s, h)) EACH_STATE(i) is_doubtful |= fabs(defects[i]) > s->tolerance * size_of(s, i), is_any_held |= holds_show(s, i, h);
     if (is_doubtful || is_any_held) EACH_STATE(i) aim(s, i, s->next_states[i], s->next_states[i] - s->states[i]);
     if (!is_doubtful) return -1;
     const double *response = probe(s, end_time, s->next_states, s->next_slopes);

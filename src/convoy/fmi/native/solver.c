@@ -102,27 +102,44 @@ static int edge_of(const Solver *s, int i) {
     return (unconfined(s, i) > x) - (unconfined(s, i) < x);
 }
 
-/* The slopes with each such state that share of its size inside its edge. */
-static bool slopes_inside(Solver *s, double time, double share, double *slopes) {
-    double *point = s->scratch[0];
-    EACH_STATE(i) point[i] = s->next_states[i] - edge_of(s, i) * share * larger(size_of(s, i), fabs(s->next_states[i]));
-    return model_place(s, time, point) && model_slopes(s, slopes);
+/* Where such a state is that share of its size beyond its edge. */
+static double off_edge(const Solver *s, int i, double share) {
+    return s->next_states[i] + edge_of(s, i) * share * larger(size_of(s, i), fabs(s->next_states[i]));
+}
+
+static bool place_inside(Solver *s, double time, double share) {
+    EACH_STATE(i) s->scratch[0][i] = off_edge(s, i, -share);
+    return model_place(s, time, s->scratch[0]);
+}
+
+/* Whether an indicator may turn that share beyond the edges, to judge from as far inside. One that only jumps, between
+ * -1 and 1, gives no sign of that. */
+static bool may_turn_beyond(Solver *s, double time, double share, double *inside) {
+    if (!place_inside(s, time, share) || !model_indicators(s, inside)) return false;
+    for (int i = 0; i < s->indicator_count; i++) {
+        double z = s->next_indicators[i];
+        if ((2 * z - inside[i] > 0) != (z > 0) || (fabs(z) == 1 && fabs(inside[i]) == 1)) return true;
+    }
+    return false;
 }
 
 /* A range is no limiter: a state that was put on its edge, and still moves outwards there, does leave it. So does one that
- * the model stops dead there, if it has events: an indicator may turn only beyond the edge. One that slows down stays. */
+ * truly arrives there, if an event may be due: an indicator may turn only beyond the edge, and not at once.
+ * One whose slope fades with its distance only ever comes nearer, and stays. */
 static bool evaluate_end(Solver *s, double time) {
-    bool may_stop_dead = false, has_left = false;
-    double *near = s->scratch[1], *far = s->scratch[2];
-    if (s->indicator_count) EACH_STATE(i) may_stop_dead |= edge_of(s, i) != 0;
-    may_stop_dead = may_stop_dead && slopes_inside(s, time, 0x1p-44, near) && slopes_inside(s, time, 0x1p-32, far);
+    bool is_on_edge = false, has_left = false;
+    double *near = s->scratch[1], *far = s->scratch[2], margin = s->tolerance / 16;
     if (!point_evaluate(s, time)) return false;
+    EACH_STATE(i) is_on_edge |= edge_of(s, i) != 0;
+    if (!is_on_edge) return true;
+    bool may_be_due = s->indicator_count && may_turn_beyond(s, time, margin, s->edge_indicators) && place_inside(s, time, 0x1p-44) &&
+                      model_slopes(s, near) && place_inside(s, time, 0x1p-32) && model_slopes(s, far);
     EACH_STATE(i) {
         int edge = edge_of(s, i);
-        if (edge * s->next_slopes[i] > 0 || (may_stop_dead && edge * near[i] > fabs(far[i]) / 2))
-            s->next_states[i] = unconfined(s, i), has_left = true;
+        if (edge * s->next_slopes[i] > 0) s->next_states[i] = unconfined(s, i), has_left = true;
+        else if (may_be_due && edge * near[i] > fabs(far[i]) / 1024) s->next_states[i] = off_edge(s, i, margin), has_left = true;
     }
-    return !has_left || point_evaluate(s, time);
+    return !(has_left || s->indicator_count) || point_evaluate(s, time);
 }
 
 /* The method damps whatever is too fast for a substep, even a motion that grows. While that is smaller than the tolerance,
@@ -175,7 +192,8 @@ double span_try(Solver *s, Span span) {
     double error = larger(estimate_error(s, h, defects), bend);
     double doubt = error <= 1 ? jacobian_doubt(s, h, span.end_time, defects) : -1;
     if (doubt == 0 && !point_evaluate(s, span.end_time)) return INFINITY;
-    return larger(error, doubt);
+    error = larger(error, doubt);
+    return error > 1 || holds_free(s, h, span.end_time) ? error : INFINITY;
 }
 
 /* A model may name a time event again that has had its turn, if a rounding made it miss that. It then gets another a moment

@@ -1,7 +1,7 @@
 /* Convoy's own solver, for a model-exchange FMU. docs/solver.md says what users can rely on.
  *
  * exchange.c makes the FMI calls, solver.c takes the substeps, crossings.c finds state events, jacobian.c follows how
- * the model's slopes depend on its states, and solver_state.c holds and saves all that.
+ * the model's slopes depend on its states, holds.c frees those that it holds still, and solver_state.c keeps and saves all that.
  *
  * Rows must have the same bits on every machine. So these files use + - * / alone, and no function of libm.
  * A change to any row's bits needs a new VERSION in scenario/model/solvers.py.
@@ -65,6 +65,7 @@ typedef struct Solver {
     double *diagonal;    /* of the Jacobian */
     double *response;    /* of the slopes to the probe, where the Jacobian was worked out */
     double *next_indicators, *inner_indicators; /* at a substep's end, and at its second stage */
+    double *edge_indicators;                    /* with the states that end on an edge of their range just inside it */
     double *declared_nominals, *least, *most;
     double *earlier_states;                     /* just before a state event */
     double *slopes, *next_states, *next_slopes, *time_slopes, *defects, *stages[STAGES], *scratch[3];
@@ -85,6 +86,7 @@ static inline bool may_lag(const Solver *s) { return s->unit->version == 2 && s-
 
 /* A substep that is so short needs no Jacobian, and the method is then an explicit one. */
 static inline bool is_gentle(const Solver *s, double h) { return h * s->at.strength <= 1.0 / 16; }
+static inline bool is_stiff(const Solver *s, double h) { return h * s->at.strength > 0.5; }
 
 /* A state may be far smaller than its nominal, as some exporters give 1 for each. But it counts as at least a share of it. */
 static inline double size_above(const Solver *s, int i, double share) {
@@ -129,6 +131,10 @@ bool jacobian_refresh(Solver *, double h); /* false on a failure */
 bool jacobian_is_stale(Solver *, double h);
 void jacobian_in_time(Solver *, double h);
 double jacobian_doubt(Solver *, double h, double end_time, const double *defects);
+
+/* holds.c, about the substep that has just been tried. */
+bool holds_show(const Solver *, int state, double h);
+bool holds_free(Solver *, double h, double end_time); /* moves `next_states`. False if the model refuses a point */
 
 /* solver_state.c */
 bool solver_make_room(Solver *);

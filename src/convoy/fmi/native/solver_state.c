@@ -49,18 +49,18 @@ static void spread_declarations(Solver *s) {
 bool solver_make_room(Solver *s) {
     double **vectors[] = {
         &s->indicators, &s->states, &s->nominals, &s->lags, &s->peaks, &s->nudges, &s->diagonal, &s->response,
-        &s->next_indicators, &s->inner_indicators, &s->declared_nominals, &s->least, &s->most, &s->earlier_states,
-        &s->slopes, &s->next_states, &s->next_slopes, &s->time_slopes, &s->defects,
+        &s->next_indicators, &s->inner_indicators, &s->edge_indicators, &s->declared_nominals, &s->least, &s->most,
+        &s->earlier_states, &s->slopes, &s->next_states, &s->next_slopes, &s->time_slopes, &s->defects,
         s->stages, s->stages + 1, s->stages + 2, s->stages + 3, s->scratch, s->scratch + 1, s->scratch + 2,
     };
     size_t count = sizeof vectors / sizeof *vectors;
     if (s->state_count > MOST_STATES || s->indicator_count > MOST_INDICATORS) return solver_is_too_large(s);
-    double *room = calloc(count * s->state_count + 4 * s->indicator_count + 1, sizeof(double));
+    double *room = calloc(count * s->state_count + 5 * s->indicator_count + 1, sizeof(double));
     if (!room) return solver_is_too_large(s);
     for (size_t i = 0; i < count; i++) {
         *vectors[i] = room;
-        bool is_of_indicators = vectors[i] == &s->indicators || vectors[i] == &s->lags ||
-                                vectors[i] == &s->next_indicators || vectors[i] == &s->inner_indicators;
+        bool is_of_indicators = vectors[i] == &s->indicators || vectors[i] == &s->lags || vectors[i] == &s->next_indicators ||
+                                vectors[i] == &s->inner_indicators || vectors[i] == &s->edge_indicators;
         room += is_of_indicators ? s->indicator_count : s->state_count;
     }
     s->jacobian.size = s->state_count;

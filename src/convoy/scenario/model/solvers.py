@@ -9,7 +9,7 @@ from convoy.scenario.model.interface import Interface
 Solver = Literal["own", "convoy"]
 
 OWN = 0
-VERSION = 2
+VERSION = 3
 """Of Convoy's solver: its method, default tolerance and rounding. A plan pins it, as it decides the bits."""
 
 _LEAST_TOLERANCE = 1e-12  # below it, the error test would measure rounding
