@@ -125,4 +125,4 @@ That pass failed 23 tests. Thirteen were our own changes to the harness, and fou
 
 A wrong guess: we first gave each call of `own_addresses` an address of its own. But a host dials only private addresses near those of its file, so it could not move to a recovered cluster.
 
-Two waits stay above a third of 120 s on crowded cores. One is for two replays of 40,000 steps of three processes, and now has 300 s. (We first gave those to the wait before it, by mistake.) The other is the firewall test's first probe, at 37%.
+Three waits stay above a third of 120 s on crowded cores. Two are for 40,000 steps of three processes (54%) and for their two replays, and have 300 s each. The other is the firewall test's first probe, at 37%.

@@ -181,7 +181,7 @@ def test_such_a_groups_snapshot_serves_only_its_second_copy(lab, seats):
     run = lab.submit(lab.scenario("run", pair("m") | {"c": "sharer"}, wires, step=0.01, stop=500))
     assert lab.wait(run, lambda _: any(find(lab.dir / "vaults", "snapshots/*/*.whole")))["state"] == "running"
     burning.unlink()
-    lab.wait(run, lambda status: status["saved_step" if seats else "computed_step"] > 40_000)
+    lab.wait(run, lambda status: status["saved_step" if seats else "computed_step"] > 40_000, seconds=300)
     lab.fleet("kill", "s-1")
     gate.unlink()
     lab.fleet("start", "s-1")
