@@ -12,7 +12,7 @@
 | --- | --- |
 | Take everything | The usual reason for a variant is that a model was replaced, so the false pass would stay. |
 | Refuse everything | Nearly every file has plain parameters, so no such variant would run. |
-| **Refuse limits and factors, and take the rest** | Chosen. They are few, and stating a unit settles them for good. |
+| **Refuse limits and factors, and take the rest** | Chosen. They are few, and stating a unit settles them for good. The rest then gave wrong inputs ([5607](5607-a-parameter-for-a-model-that-is-gone.md)), and is now refused too. |
 
 A customer's own FMU is on offer only if the batch runs it. For a build that is gone, the model's current one stands in.
 

@@ -1,13 +1,16 @@
-# 5625: swept numbers still change their unit with the model
+# 5625: swept numbers still changed their unit with the model
 
-**Open.** **Found by** the tester of the fix of 5606. In each case `--set` names a model in W for one in kW, and the run finishes on the wrong inputs with no note.
+**Found by** the tester of the fix of 5606. In each case `--set` names a model in W for one in kW, and the run finished on the wrong inputs with no note.
 
-| Case | Cause |
-| --- | --- |
-| A sheet's heading is `p.Gain` for `gain`, with `units = "inputs"` | `formers._finder` looks the name up as it is spelled, and finds no unit. |
-| The file has a sheet and a grid, and `--set` names another sheet | `swept_keys` then exempts every key, and not only the sheet's. |
-| A resolution is swept | `swept_keys` has no branch for those. |
+| Case | Cause | Fix |
+| --- | --- | --- |
+| A sheet's heading is `p.Gain` for `gain`, with `units = "inputs"` | The name was looked up as it is spelled. | `elements.unit_in` reads it as a heading. |
+| The file has a sheet and a grid, and `--set` names another sheet | That exempted every key, and not only the sheet's. | Each key has its source, and counts as given only with that. |
+| A resolution is swept | `swept_keys` had no branch for those. | It has one. |
+| A swept pattern fits a connection that has its own resolution (found while fixing) | The pattern seemed to replace it. | Only a pattern replaces a pattern. |
 
-**What it would take.** This is the third round of holes, as the check lists the kinds of key. It should compare what each number is finally assigned to, under the old model and the new. That would close [5626](5626-another-spelling-is-not-given-again.md) too.
+**Not done.** The check still lists kinds of key. Those that a sweep can set and that can have a model's unit are now all there: parameters, events and resolutions. Constants must state theirs.
 
-**Test.** `test_a_swept_resolution_stays_with_its_unit_under_set` is expected to fail. The first two cases have none.
+**Cost.** None.
+
+**Tests.** `test_each_part_of_a_sweep_is_given_again_by_itself`, `test_a_swept_pattern_does_not_excuse_a_connections_own_resolution`.

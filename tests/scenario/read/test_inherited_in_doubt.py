@@ -85,8 +85,8 @@ def test_what_is_right_for_any_model_is_taken(plans, base, models):
     assert plans(base, "", "units.a.model=ash/alike", "units.p.model=ash/new", models=models)
 
 
-@pytest.mark.parametrize("base", [each for each in PLAIN if "signal" in each or "factor" in each])
-def test_a_limit_or_factor_for_a_model_that_is_gone_is_given_again(plans, base):
+@pytest.mark.parametrize("base", [each for each in PLAIN if each != WIRE.format("p.p", "a.u", "")])
+def test_a_plain_number_for_a_model_that_is_gone_is_given_again(plans, base):  # bugs 5224 and 5607
     swap = 'units.a.model = "ash/alike"\nunits.p.model = "ash/alike"'
     with pytest.raises(Refused, match="of ash/old, which is not on offer"):
         plans(base, swap, models=PACKS[1:])
@@ -155,25 +155,65 @@ def test_one_unit_may_be_spelled_in_two_ways(plans, old, new, is_same):  # bug 5
         plans("units.p.parameters.most = 5", 'units.p.model = "ash/new"', models=models)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 5607: the old unit is not known")
-def test_a_parameter_for_a_model_that_is_gone_keeps_its_unit(plans):
-    swap = 'units.a.model = "ash/alike"\nunits.p.model = "ash/new"'
+@pytest.mark.parametrize("as_a_broker", [False, True])
+def test_a_later_case_keeps_no_number_for_a_model_that_is_gone(plans, tmp_path, as_a_broker):  # bug 5607
+    (tmp_path / "cases.csv").write_text("name,p.most [W]\nhigh,6000\nusual,\n")
+    variant = 'units.a.model = "ash/alike"\nunits.p.model = "ash/new"\nsweep.cases = "cases.csv"'
+    with pytest.raises(Refused, match=r"line 3.*not on offer"):
+        plans("units.p.parameters.most = 5", variant, models=PACKS[1:], as_a_broker=as_a_broker)
+
+
+@pytest.mark.parametrize(
+    ("unit", "refusal"), [("W", ""), ("kW", r'written for p\.most, in "kW"'), (None, "not on offer")]
+)
+def test_a_replaced_own_fmu_has_the_units_of_its_file(plans, tmp_path, unit, refusal):  # bug 5607
+    if unit:
+        tiny.Lab(tmp_path).model("own", [tiny.var("most", 1, "parameter", unit=unit)])
+    variant = 'units.p = { model = "./models/s/own.fmu", parameters.most = 5 }'
+    with pytest.raises(Refused, match=refusal) if refusal else nullcontext():
+        plans("", variant, "units.p.model=ash/new")
+    assert plans("", variant, "units.p.model=ash/new", "units.p.parameters.most=5000")
+
+
+DRAW = '{ distribution = "choice", values = [1] }'
+SWEEPS = {  # what a sweep says, and how `--set` gives it again
+    'sweep.grid.resolutions."p.load" = [0.1, 0.5]': 'sweep.grid.resolutions."p.load"=[100]',
+    'sweep = { cases = "cases.csv", units = "inputs" }': "sweep.units=inputs",
+    'sweep = { cases = "names.csv", grid.p.most = [1, 2] }': "sweep.grid.p.most=[1000]",
+    f"sweep.sample = {{ count = 2, seed = 1, draw.p.most = {DRAW} }}": f"sweep.sample.draw.p.most={DRAW}",
+}
+
+
+@pytest.mark.parametrize("as_a_broker", [False, True])
+@pytest.mark.parametrize("swept", SWEEPS)
+def test_each_part_of_a_sweep_is_given_again_by_itself(plans, tmp_path, swept, as_a_broker):  # bug 5625
+    def read(*sets):
+        return plans(ROUNDED, swept, *sets, as_a_broker=as_a_broker)
+
+    (tmp_path / "cases.csv").write_text("name,p.Most\nhigh,6\n")
+    for name in "names", "others":
+        (tmp_path / f"{name}.csv").write_text(f"name,stop [s]\n{name},6\n")
+    other = "sweep.cases=" + str(tmp_path / "others.csv") if "names" in swept else "sweep.grid.stop=[8]"
+    assert read("units.p.model=ash/alike", other)
     with pytest.raises(Refused, match="written for"):
-        plans("units.p.parameters.most = 5", swap, models=PACKS[1:])
+        read("units.p.model=ash/new", other)
+    assert read("units.p.model=ash/new", SWEEPS[swept])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 5625: its key is not compared")
-def test_a_swept_resolution_stays_with_its_unit_under_set(plans):
-    swept = 'sweep.grid.resolutions."p.load" = [0.1, 0.5]'
-    assert plans(ROUNDED, swept, "units.p.model=ash/alike")
+def test_a_swept_pattern_does_not_excuse_a_connections_own_resolution(plans):  # bug 5625
+    wires = """connections = [
+        { from = "a.heat", to = "p.load", convert = true, resolution = 0.5 },
+        { from = "p.heat", to = "a.load", convert = true },
+    ]"""
     with pytest.raises(Refused, match="written for"):
-        plans(ROUNDED, swept, "units.p.model=ash/new")
+        plans(wires, 'units.p.model = "ash/new"\nsweep.grid.resolutions."*.load" = [1]')
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 5626: only the base's spelling counts")
-def test_a_sheet_gives_a_parameter_again_in_any_letter_case(plans, tmp_path):
-    (tmp_path / "cases.csv").write_text("name,p.Most [W]\nhigh,6000\n")
-    assert plans("units.p.parameters.most = 5", 'units.p.model = "ash/new"\nsweep.cases = "cases.csv"')
+@pytest.mark.parametrize("as_a_broker", [False, True])
+def test_a_sheet_gives_a_parameter_again_in_any_letter_case(plans, tmp_path, as_a_broker):  # bug 5626
+    (tmp_path / "cases.csv").write_text("name,p.Most [W]\nhigh,6000\nhigher,7000\n")
+    variant = 'units.p.model = "ash/new"\nsweep.cases = "cases.csv"'
+    assert plans("units.p.parameters.most = 5", variant, as_a_broker=as_a_broker)
 
 
 def test_the_reference_needs_no_replaced_model_for_a_limit(tmp_path):  # bug 5604

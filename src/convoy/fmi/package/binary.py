@@ -7,9 +7,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from convoy.fmi.package import elf, library_copies, sources, symbols, windows
-from convoy.fmi.package.description import Description
 from convoy.fmi.package.exports import DO_STEP, SET_TIME, prefixes, with_exports
 from convoy.fmi.package.model import Binary
+from convoy.scenario.model.description import Description
 from convoy.wire.messages.unoffered import NEEDS_WINE, NO_LIBRARY, Unfit
 
 _MACHINE = os.uname().machine

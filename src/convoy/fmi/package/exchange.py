@@ -5,8 +5,8 @@ import sys
 from array import array
 from contextlib import suppress
 
-from convoy.fmi.package.description import Declared, Description, Element, is_true
 from convoy.fmi.package.model import Exchange
+from convoy.scenario.model.description import Declared, Description, Element, is_true
 
 
 def read(description: Description, interface: Element, discrete: tuple[str, ...]) -> Exchange:

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from lxml import etree
 
-from convoy.fmi.package.description import Description, Element, parse
+from convoy.scenario.model.description import Description, Element, parse
 
 BUILD_TIMEOUT_S = 600
 

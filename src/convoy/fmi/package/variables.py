@@ -4,7 +4,7 @@ import math
 from typing import Any
 
 from convoy.fmi.package.cell_layout import TEXT_TYPES, text_cells
-from convoy.fmi.package.description import Declared, Description, is_true
+from convoy.scenario.model.description import Declared, Description, is_true
 from convoy.scenario.model.interface import Value, Variable
 from convoy.scenario.model.sized_variables import MOST_CELLS
 

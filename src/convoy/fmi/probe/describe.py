@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from convoy.errors import Refused
 from convoy.fmi.package import archive, binary, checksums, exchange, variables
 from convoy.fmi.package.cell_layout import TEXT_TYPES
-from convoy.fmi.package.description import Declared, Description
 from convoy.fmi.package.model import Access, Binary, Exchange, Model
 from convoy.fmi.probe import clocks
 from convoy.fmi.sandbox import sharing
 from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.scenario.model import measures
+from convoy.scenario.model.description import Declared, Description
 from convoy.scenario.model.interface import LARGE_STATES, BaseUnit, Clock, Timing, Variable
 from convoy.scenario.resolve.timing import clock_steps, clocks_step_s
 

@@ -172,7 +172,7 @@ class Stored(Struct, frozen=True):
 
 
 class End(Struct, frozen=True, array_like=True):
-    """A variable of a model, or else a column or a constant with its unit."""
+    """A variable of a model that a broker may know, or else any signal with its unit."""
 
     signal: str
     model: str = ""
@@ -186,6 +186,7 @@ class End(Struct, frozen=True, array_like=True):
 
 
 SWEPT, SWEPT_EVENTS = "sweep", "sweep.events"  # a `Former`'s section, for a sweep's parameters and events
+PATTERN = "pattern"  # its key, for a resolution of `[resolutions]`. A sweep's has SWEPT
 
 
 class Former(Struct, frozen=True, array_like=True):

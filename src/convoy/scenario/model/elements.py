@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections.abc import Mapping
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -95,3 +96,11 @@ def clash(indices: list[Index]) -> tuple[Index, Index] | None:
 def fill(shape: tuple[int, ...], indices: list[Index]) -> bool:
     """Whether these parts, of which none clash, are the whole array."""
     return sum(math.prod(shape[len(index) :]) for index in indices) == math.prod(shape)
+
+
+def unit_in(units: Mapping[str, str | None], name: str) -> str:
+    """Of the variable that a name or a sheet's heading means, or of its array. Empty if it has none."""
+    for each in name, split(name)[0]:
+        if each in units:
+            return units[each] or ""
+    return next((unit or "" for each, unit in units.items() if each.casefold() == name.casefold()), "")

@@ -88,7 +88,7 @@ def _load(
         if changes:
             with at(f"--set: {path}"):
                 reach.require_unswept(layers[-1], cases)
-            vehicle.lay_over(cases)
+            vehicle.lay_over(cases, keys)
         vehicle.reach.require_of_sweep(cases)
         vehicle.file_labels = _file_labels(
             {s.value for c in cases for s in c.settings if s.key.kind == "file"}

@@ -10,14 +10,14 @@ from typing import NamedTuple
 
 from convoy.errors import Refused
 from convoy.scenario.model import patterns, raw_values
-from convoy.scenario.model.definition import CONSTANTS, SWEPT, SWEPT_EVENTS, Wire
+from convoy.scenario.model.definition import CONSTANTS, PATTERN, SWEPT, SWEPT_EVENTS, Wire
 from convoy.scenario.model.rules import Check, Figure
-from convoy.scenario.read import sweep
+from convoy.scenario.read import sampling, sweep
 from convoy.scenario.read.overlay import Key
 from convoy.scenario.read.tables.entry import TableEntry
 from convoy.scenario.read.vehicle_file import Layer, VehicleFile
 
-_WHOLE_SWEEP = {"", "cases", "sheet", "units", "grid", "sample", "sample.draw"}
+_WHOLE_SHEET = {"", "cases", "sheet", "units"}
 
 
 class Written(NamedTuple):
@@ -56,37 +56,62 @@ def plain_keys(layers: Sequence[Layer]) -> Iterator[Written]:
         yield Written(("events", event.name or str(number), key), (event.input,), old, (was,))
 
 
-def swept_keys(layers: Sequence[Layer], keys: Iterable[sweep.Key]) -> Iterator[Written]:
+def swept_keys(layers: Sequence[Layer], keys: Iterable[sweep.Key], meanings: sweep.Keys) -> Iterator[Written]:
     """Those of a sweep's keys that lie under the last layer, which is `--set`, and may state no unit."""
-    old, given = layers[-2].file, {".".join(key[1:]) for key in layers[-1].keys if key[0] == "sweep"}
-    then, now = ({each.name: each.input for each in file.events} for file in (old, layers[-1].file))
-    for kind, owner, name in keys if _WHOLE_SWEEP.isdisjoint(given) else ():
-        if any(text.endswith((f".{owner}.{name}", f".{owner}.parameters.{name}")) for text in given):
-            continue
+    old, file = layers[-2].file, layers[-1].file
+    then, now = ({each.name: each.input for each in layer.events} for layer in (old, file))
+    for kind, owner, name in _not_given(layers[-1], keys, meanings):
         event, _, key = name.rpartition(".")
         if kind == "parameter":
             yield Written((SWEPT, owner, name), (f"{owner}.{name}",), old, (f"{owner}.{name}",))
         elif kind == "event" and key in ("set", "add") and event in then:
             yield Written((SWEPT_EVENTS, event, key), (now[event],), old, (then[event],))
+        elif kind == "resolution":
+            for wire in file.connections:
+                if patterns.fits(wire.target, [name]) and not _own_resolution(file, wire):
+                    yield Written(("resolutions", wire.key, SWEPT), (wire.target,), old, (wire.target,))
+
+
+def _not_given(layer: Layer, keys: Iterable[sweep.Key], meanings: sweep.Keys) -> Iterator[sweep.Key]:
+    """A layer gives a key of a sweep with its axis, all numbers of its draw, or its sheet."""
+    entry, given = layer.file.sweep, {".".join(key[1:]) for key in layer.keys if key[0] == "sweep"}
+    assert entry
+    places = {meanings.get(text): [f"grid.{text}."] for text in raw_values.flattened(entry.grid)}
+    draws = entry.sample.draw if entry.sample else {}
+    numbers = [each for each in raw_values.flattened(draws) if not each.endswith(".distribution")]
+    for text in sampling.distributions(draws):
+        places[meanings.get(text)] = [f"sample.draw.{n}." for n in numbers if n.startswith(f"{text}.")]
+    stated = {meanings.find(text.removeprefix("units.")) for text in given if text.startswith("units.")}
+    starts = tuple(f"{text}." for text in given)
+    for key in keys:
+        if key in places:
+            is_given = "" in given or all(each.startswith(starts) for each in places[key])
+        else:
+            is_given = bool(_WHOLE_SHEET & given) or key in stated
+        if not is_given:
+            yield key
 
 
 def _resolutions(layers: Sequence[Layer]) -> Iterator[Written]:
-    """An input has that of `[tuning]`, or else its connection's, or else that of the last fitting pattern."""
     file, chosen = layers[-1].file, {}
     with suppress(Refused):  # it is refused later, with its place
         names, targets = list(raw_values.flattened(file.resolutions)), [w.target for w in file.connections]
         chosen = {each: name for name, fit in patterns.select_each(names, targets, "input") for each in fit}
     for wire in file.connections:
-        target = wire.target
-        if target in file.tuning and file.tuning[target].resolution is not None:
-            old = _writer(layers, ("tuning", target), "resolution")
-        elif wire.resolution is not None:
-            old = _writer(layers, ("connections", target), "resolution")
-        elif target in chosen:
-            old = _writer(layers, ("resolutions",), chosen[target])
+        if section := _own_resolution(file, wire):
+            key, old = "resolution", _writer(layers, (section, wire.target), "resolution")
+        elif wire.target in chosen:
+            key, old = PATTERN, _writer(layers, ("resolutions",), chosen[wire.target])
         else:
             continue
-        yield Written(("resolutions", wire.key, "resolution"), (target,), old, (target,))
+        yield Written(("resolutions", wire.key, key), (wire.target,), old, (wire.target,))
+
+
+def _own_resolution(file: VehicleFile, wire: Wire) -> str | None:
+    """The section that gives its input one, which then wins over any pattern."""
+    if wire.target in file.tuning and file.tuning[wire.target].resolution is not None:
+        return "tuning"
+    return None if wire.resolution is None else "connections"
 
 
 def ranged(layers: Sequence[Layer], table: str) -> TableEntry:

@@ -4,14 +4,17 @@ import os
 import struct
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model import limits, patterns, raw_values, tuning, validation
+from convoy.scenario.model import elements, limits, own_models, patterns, raw_values, tuning, validation
 from convoy.scenario.model.definition import (
     CONSTANTS,
+    PATTERN,
+    SWEPT,
     SWEPT_EVENTS,
     End,
     Former,
@@ -24,8 +27,8 @@ from convoy.scenario.model.definition import (
 )
 from convoy.scenario.model.rules import Rules
 from convoy.scenario.quantities import connectors
-from convoy.scenario.read import inherited, reach, table_file
-from convoy.scenario.read.sweep import Case, Key, Setting
+from convoy.scenario.read import inherited, reach, replaced_fmus, table_file
+from convoy.scenario.read.sweep import Case, Key, Keys, Setting
 from convoy.scenario.read.tables.entry import TableEntry, by_name
 from convoy.scenario.read.vehicle_file import Layer, VehicleFile, require_same_delays
 from convoy.scenario.resolve import checks
@@ -50,6 +53,7 @@ class Vehicle:
         self._inherited = [each for each in plain if each.writer is not file]
         self._formers: dict[str, tuple[Former, ...]] = {}  # by the models that a case names
         self._layers = layers
+        self._units_in_fmu = cache(replaced_fmus.units_in)
         self.overlaid: tuple[str, ...] = ()  # see `Scenario`
         self._tables_read = tables_read
         self._units: dict[str, Unit] = {}
@@ -92,11 +96,11 @@ class Vehicle:
             if file.constants and CONSTANTS in file.tables:
                 raise Refused(f"tables.{CONSTANTS}: the name is taken by [{CONSTANTS}]; rename the table")
 
-    def lay_over(self, cases: Sequence[Case]) -> None:
+    def lay_over(self, cases: Sequence[Case], meanings: Keys) -> None:
         """Call it before `scenario`, if the last layer is `--set` and the file has a sweep."""
         self.overlaid = reach.parameters_of(self._layers[-1])
         keys = dict.fromkeys(setting.key for case in cases for setting in case.settings)
-        self._inherited += inherited.swept_keys(self._layers, keys)
+        self._inherited += inherited.swept_keys(self._layers, keys, meanings)
 
     def scenario(self, case: Case) -> Scenario:
         """Cases that differ only in parameters share the rest, which is built and checked once."""
@@ -232,7 +236,14 @@ class Vehicle:
                 before = {name: Unit(each.model, version=each.version) for name, each in old.units.items()}
                 before = by_writer[id(old)] = before | (swept if old.sweep == self._file.sweep else {})
             if [End.of(each, before) for each in then] != [End.of(each, units) for each in signals]:
-                yield Former(*place, tuple(End.of(each, before, self._unit_in(old, each)) for each in then))
+                yield Former(*place, tuple(self._end_in(old, each, before, units) for each in then))
+
+    def _end_in(self, old: VehicleFile, signal: str, before: dict[str, Unit], now: dict[str, Unit]) -> End:
+        end = End.of(signal, before, self._unit_in(old, signal))
+        is_replaced_file = own_models.is_path(end.model) and end != End.of(signal, now)
+        if is_replaced_file and (units := self._units_in_fmu(end.model)) is not None:
+            return End(signal, unit=elements.unit_in(units, signal.partition(".")[2]))
+        return end
 
     def _unit_in(self, file: VehicleFile, signal: str) -> str | None:
         producer, _, column = signal.partition(".")
@@ -299,8 +310,8 @@ class Vehicle:
 
 def _is_in_force(former: Former, swept_events: set[str], swept_patterns: list[str]) -> bool:
     """A value is either the sweep's or the vehicle's. For a parameter, its `Origin` tells which."""
-    if former.section == "resolutions":
-        return not patterns.fits(former.ends[0].signal, swept_patterns)
+    if former.section == "resolutions" and former.key in (PATTERN, SWEPT):
+        return patterns.fits(former.ends[0].signal, swept_patterns) == (former.key == SWEPT)
     if former.section not in ("events", SWEPT_EVENTS):
         return True
     return (f"{former.name}.{former.key}" in swept_events) == (former.section == SWEPT_EVENTS)

@@ -14,6 +14,7 @@ from convoy.scenario.model.plan import Connection, Plan
 from convoy.scenario.model.rules import Check, Figure, Rules
 from convoy.scenario.quantities import connectors
 from convoy.scenario.resolve.implied_units import means_the_same, require_alike
+from convoy.scenario.resolve.inputs.assignment import is_swept_over
 from convoy.scenario.resolve.inputs.catalogue import Catalogue
 from convoy.text import printable, quoted
 
@@ -37,7 +38,7 @@ def require_same_units(scenario: Scenario, plan: Plan, catalogue: Catalogue) -> 
     rounded = {each.key: each for each in plan.connections if each.resolution}
     for former in scenario.formers:
         if former.section != "connections":
-            signals, value = _in_use(former, scenario, events, rounded)
+            signals, value = _in_use(former, scenario, catalogue, events, rounded)
             now = (End.of(each, scenario.units, plan.stated.column_units.get(each)) for each in signals)
             if unit := next(filter(None, map(unit_of, now)), None):
                 _require_of_value(former, signals, value, unit, unit_of)
@@ -51,12 +52,12 @@ def parameters_in_doubt(scenario: Scenario, catalogue: Catalogue) -> Callable[[S
     for former in scenario.formers:
         if former.section in ("units", SWEPT) and former.name in scenario.units:
             unit = unit_of(End.of(f"{former.name}.{former.key}", scenario.units))
-            if unit and unit_of(former.ends[0]) not in (unit, "", None):
+            if unit and unit_of(former.ends[0]) not in (unit, ""):
                 doubts.append((former, unit))
 
     def require(case: Scenario) -> None:
         for former, unit in doubts:
-            _require_of_value(former, *_in_use(former, case, {}, {}), unit, unit_of)
+            _require_of_value(former, *_in_use(former, case, catalogue, {}, {}), unit, unit_of)
 
     return require
 
@@ -72,24 +73,30 @@ def _finder(catalogue: Catalogue) -> UnitOf:
                 }
         return None
 
+    @cache
     def unit_of(end: End) -> str | None:
         if not end.model:
             return end.unit
-        name, units = end.signal.partition(".")[2], units_of(end.model, end.version)
-        return None if units is None else units.get(name, units.get(elements.split(name)[0])) or ""
+        units = units_of(end.model, end.version)
+        return None if units is None else elements.unit_in(units, end.signal.partition(".")[2])
 
     return unit_of
 
 
 def _in_use(
-    former: Former, scenario: Scenario, events: Mapping[str, Event], rounded: Mapping[str, Connection]
+    former: Former,
+    scenario: Scenario,
+    catalogue: Catalogue,
+    events: Mapping[str, Event],
+    rounded: Mapping[str, Connection],
 ) -> tuple[list[str], object]:
     """What the key meets now, and its value."""
     name, key = former.name, former.key
     if former.section in ("units", SWEPT) and (unit := scenario.units.get(name)):
         value, origin = unit.parameters.get(key), unit.origins.get(key)
         is_its_own = origin and origin.swept == (former.section == SWEPT) and origin.gave(value)
-        return [f"{name}.{key}"], value if is_its_own else None
+        counts = is_its_own and not is_swept_over(name, unit, catalogue.find(unit), key)
+        return [f"{name}.{key}"], value if counts else None
     if former.section == "resolutions" and (connection := rounded.get(name)):
         return [connection.target], connection.resolution
     if former.section in ("events", SWEPT_EVENTS) and (event := events.get(name)):
@@ -109,9 +116,8 @@ def _plain(value: object) -> Iterator[float]:
 
 
 def _require_of_value(former: Former, signals: list[str], value: object, unit: str, unit_of: UnitOf) -> None:
-    """A limit for an unknown model is refused, as it may give a false pass. Other values are taken."""
     end, own = next(((e, u) for e in former.ends if (u := unit_of(e)) != ""), (None, ""))
-    if end is None or own == unit or (own is None and former.section not in (*JUDGED, "stops")):
+    if end is None or own == unit:
         return
     is_added = former.section in ("events", SWEPT_EVENTS) and former.key == "add"
     is_difference = len(signals) > 1 or is_added or former.section == "resolutions"

@@ -6,6 +6,7 @@ over a sweep, and a sweep over its vehicle. Among equals, an element wins over i
 
 from collections import defaultdict
 from collections.abc import Collection, Iterator
+from contextlib import suppress
 from typing import NamedTuple
 
 from convoy.errors import Refused
@@ -125,6 +126,18 @@ def require_unswept(name: str, unit: Unit, entry: Entry, overlaid: Collection[st
                     f"--set gives {quoted(key)}, which the sweep sets as {quoted(heading)}; use one name for "
                     "it, or change the sweep"
                 )
+
+
+def is_swept_over(name: str, unit: Unit, entry: Entry, key: str) -> bool:
+    """Whether a sweep sets all that the vehicle's key does, under whatever name."""
+    with suppress(Refused):  # `assign` has the words for it
+        part = entry.part(name, "parameter", key)
+        swept = (heading for heading, origin in unit.origins.items() if origin.swept)
+        return not unit.origins[key].swept and any(
+            other.whole.identity == part.whole.identity and part.at[: len(other.at)] == other.at
+            for other in (entry.part(name, "parameter", entry.as_spelled(heading)) for heading in swept)
+        )
+    return False
 
 
 def _require_unit(unit: str, given: _Given) -> None:

@@ -7,23 +7,22 @@ Convoy has no use for.
 import math
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
-from typing import NamedTuple
+from importlib.resources.abc import Traversable
+from typing import NamedTuple, get_args
 
 from lxml import etree
 
-from convoy.fmi.package.cell_layout import TYPES
-from convoy.scenario.model.interface import BaseUnit, DisplayUnit
+from convoy.scenario.model.interface import BaseUnit, DisplayUnit, VariableType
 from convoy.scenario.model.measures import DIMENSIONS
 
 Element = etree._Element
 
 _FMI2_TYPES = {"Real": "Float64", "Integer": "Int32"}
-_TAGS = (*TYPES, *_FMI2_TYPES, "Enumeration", "Clock")
+_TAGS = (*get_args(VariableType), *_FMI2_TYPES, "Clock")
 _EXPORT = "export it as an FMI 2.0 or 3.0 FMU, for co-simulation or model exchange"
 
 
-def parse(path: Path) -> Element:
+def parse(path: Traversable) -> Element:
     try:
         with path.open("rb") as file:
             return etree.parse(file, etree.XMLParser(huge_tree=True)).getroot()
@@ -94,7 +93,7 @@ class Declared(NamedTuple):
 class Description:
     """Its `interface` is co-simulation, or else model exchange. Aliases follow all other variables."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Traversable) -> None:
         self.root = root = parse(path)
         self.fmi_version = root.get("fmiVersion", "").strip()
         if not self.fmi_version.startswith(("2.", "3.")):
