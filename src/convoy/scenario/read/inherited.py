@@ -79,7 +79,7 @@ def _not_given(layer: Layer, keys: Iterable[sweep.Key], meanings: sweep.Keys) ->
     places = {meanings.get(text): [f"grid.{text}."] for text in raw_values.flattened(entry.grid)}
     draws = entry.sample.draw if entry.sample else {}
     numbers = [each for each in raw_values.flattened(draws) if not each.endswith(".distribution")]
-    for text in sampling.distributions(draws):
+    for text in sampling.distributions(draws) if draws else ():
         places[meanings.get(text)] = [f"sample.draw.{n}." for n in numbers if n.startswith(f"{text}.")]
     stated = {meanings.find(text.removeprefix("units.")) for text in given if text.startswith("units.")}
     starts = tuple(f"{text}." for text in given)
