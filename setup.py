@@ -17,6 +17,7 @@ NOT_IN_RUNNER = {
     "platform.c",
     "logs.c",
     "addresses.c",
+    "false_date.c",
     "neighbours.c",
     "full_disks.c",
 }

@@ -28,7 +28,7 @@ We found no way to see a program's failed `creat` from outside: it leaves no eve
 | Before each answer, and before the model's own deletions | 0 |
 | **Those, and a thread every 5 to 100 ms, by the room that is left** | 20 |
 
-So the thread stays, and ends the instance at once. It is no proof: a program that asks for too much in one `fallocate` never fills the disk, and a quota does not show.
+So the thread stays, and ends the instance at once. It is no proof: a quota does not show. A program that asks for too much in one `fallocate` never fills the disk, and is [judged apart](bugs/5332-a-programs-refused-fallocate.md).
 Our first count was 20 of 20 for all three, as it matched the words that `head` itself had printed.
 
 **Cost.** None that shows on crowded cores. In `convoy reference`, 60,000 steps of one writing unit took 3.2 to 4.1 s before and 3.3 to 3.9 s after. For 20,000 steps of two, it was 2.6 to 3.1 s and 2.6 to 3.2 s. Each ran three times, alternately.
@@ -50,7 +50,7 @@ With `network = "own"` and no `forward`, nothing was watched. The watch is a sec
 | **Watch one more life of the probe, and discard its rows** | Taken. Its owner lists each server as forwarded or as `absent`. |
 
 An earlier try refused a sound model whose solver answers datagrams. Its replies went to a port that the kernel had chosen, and looked like calls. Such a datagram from an instance that serves is now its own.
-A server that such a model first calls after its probe is still missed (4025). It is missed on every host alike, and its owner has declared none.
+Since [4025](bugs/4025-a-server-that-no-probe-calls.md), runs note the model's own calls without the filter. Only its programs' later calls are still missed.
 
 ## Locks and the list of processes (741)
 

@@ -28,4 +28,19 @@ A seed that is drawn in mid-run was bug [702](702-a-clock-seed-in-mid-run.md), a
 A `rerun` on another day compares its rows with the first run's, and fails.
 
 **Test.** `test_a_seed_from_the_clock_fails_even_a_run_that_takes_less_than_a_second` in `tests/promises/test_computed_twice.py`.
-`test_an_open_model_with_a_seed_from_the_minute_is_not_repeatable` shows what is left, and is expected to fail.
+
+## A false date for the probe
+
+The table's objections are to false dates in runs. A probe's rows go nowhere, so an open model that may read a clock now gets one more life, which begins a day, an hour and a minute earlier.
+`native/false_date.c` replaces libc's four functions in its symbol table. A preloaded library would reach programs too, but [breaks some](2450-the-preload-broke-programs.md), and a time namespace cannot move the date.
+
+Other rows alone prove little: a new licence is not valid then, and each deadline that the model gives the kernel has passed. Both are the same on a second earlier date, where a seed is not. So a model is refused only if the two dates differ
+from each other, and the first repeats itself. Its owner can accept that with `clock = "host"`.
+
+A model that reaches out is set back by only one and two minutes, as its licence manager could keep a note of more, and lock the machine.
+
+**Cost.** One more life in such a probe, or three if its rows change. It is not started beside the others, so a slow model's probe takes one more initialisation.
+
+**Left.** A seed that only a parameter turns on, or that a program or a Windows model takes, and one from the hour or the date in a model that reaches out.
+
+**Tests.** `tests/fmi/probe/test_dates.py`, whose last is expected to fail, and `test_an_open_model_that_follows_the_date_is_refused_until_its_owner_says_so`.

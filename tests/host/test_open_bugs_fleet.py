@@ -2,6 +2,7 @@
 
 import json
 import socket
+import subprocess
 
 import psutil
 import pytest
@@ -35,12 +36,22 @@ def dial():
 
 
 @needs_namespaces
-@still_open("bug 4025: with its own network and no `forward`, only its probe is watched")
 def test_a_model_with_its_own_network_does_not_finish_without_a_server_that_no_probe_called(lab, dial):
     lab.fmu("m", [Y, GAIN], top=dial, step="R[2] = R[3] > 1 && answers();")
     lab.up(more='defaults.network = "own"')
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}))
-    assert lab.wait(run)["state"] == "failed" or lab.columns(run)["a.y"][-1] == 1
+    assert "has not listed" in lab.wait(run)["error"]  # bug 4025
+
+
+@needs_namespaces
+@still_open("bug 5790: with its own network and no `forward`, its programs are watched only in its probe")
+def test_nor_if_its_program_calls_that_server(lab, dial):
+    main = "#include <unistd.h>\n" + dial + "int main(void) { return !answers(); }"
+    subprocess.run(["cc", lab.write("ask.c", main), "-o", program := lab.folder / "ask"], check=True)
+    step = 'char it[3000]; sprintf(it, "%s/ask", m->resources + 7); R[2] = R[3] > 1 && !system(it);'
+    lab.fmu("m", [Y, GAIN], step=step, files={"resources/ask": program.read_bytes()})
+    lab.up(more='defaults.network = "own"')
+    assert lab.wait(lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")})))["state"] == "failed"
 
 
 @needs_namespaces

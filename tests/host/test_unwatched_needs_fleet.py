@@ -1,4 +1,4 @@
-"""What a model takes of its host that neither its probe nor a watch shows."""
+"""What a model takes of its host that its probe does not show."""
 
 import shutil
 import subprocess
@@ -6,9 +6,6 @@ import subprocess
 import pytest
 from support.lab import GAIN, U, Y
 from support.waiting import audit_entries, has_ended
-
-from convoy.fmi.probe.describe import unpack
-from convoy.fmi.probe.qualify import probe
 
 
 def up_with_a_small_disk(lab, megabytes, more=""):
@@ -20,22 +17,15 @@ def up_with_a_small_disk(lab, megabytes, more=""):
     lab.fleet("start", "s-1", "--wait").check_returncode()
 
 
-@pytest.mark.xfail(strict=False, reason="bug 661: its probe's instances all start within a minute")
-def test_an_open_model_with_a_seed_from_the_minute_is_not_repeatable(lab):
-    seeded = "fclose(tmpfile()); srand(time(0) / 60);"
-    fmu = lab.fmu("m", [Y], top="#include <time.h>", new=seeded, step="R[2] = rand();")
-    assert not probe(unpack(fmu, lab.folder / "m")).repeatable
-
-
 @pytest.mark.own_mounts
 @pytest.mark.skipif(not shutil.which("fallocate"), reason="needs fallocate")
-@pytest.mark.xfail(strict=False, reason="bug 5332: the disk never fills, so no watch sees it")
 def test_no_row_follows_a_programs_refused_request_for_disk(lab):
     lab.fmu("m", [Y, GAIN], step='R[2] = R[3] == 1 || !system("fallocate -l 300M scratch && rm scratch");')
     up_with_a_small_disk(lab, 256)
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}, step=1, stop=1))
-    status = lab.wait(run, lambda status: has_ended(status) or status["state"] == "stalled")
-    assert status["state"] != "finished" or lab.columns(run)["a.y"][-1] == 1
+    lab.wait(run, lambda status: status["state"] == "stalled")  # bug 5332
+    subprocess.run(["mount", "-o", "remount,size=1g", lab.dir / "nodes/s-1/data"], check=True)
+    assert lab.columns(run)["a.y"][-1] == 1
 
 
 @pytest.mark.xfail(strict=False, reason="bug 5336: a place costs what the probe took")

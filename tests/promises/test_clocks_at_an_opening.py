@@ -9,6 +9,7 @@ from convoy.fmi.probe.describe import unpack
 TIMED = {"top": "#include <time.h>", "new": "R[9] = time(0);"}
 OPENS = 'if (R[3] > 1 && m->s.k == R[3]) system("true");'
 HOURS = f"R[2] = floor((time(0) - R[9]) / 7200); {OPENS}"
+RUNS_CLOCK = 'defaults.clock = "run"'
 
 
 def opening_at(step):
@@ -19,7 +20,7 @@ def opening_at(step):
 def test_an_opening_after_another_units_failure_changes_no_row(lab):
     lab.fmu("m", [Y, GAIN], step=HOURS, **TIMED)
     lab.fmu("frail", [U, Y], supplier="t", step="if (m->s.k == 300) return 3;")
-    lab.up()
+    lab.up(more=RUNS_CLOCK)
     run = lab.submit(
         lab.scenario("run", {"a": opening_at(320), "b": "t/frail"}, [("a.y", "b.u")], 60, 24_000)
     )
@@ -30,7 +31,7 @@ def test_an_opening_after_another_units_failure_changes_no_row(lab):
 
 def test_another_unit_of_the_same_model_has_the_references_rows(lab):  # bug 5370
     lab.fmu("m", [U, Y, GAIN], step=HOURS, **TIMED)
-    lab.up()
+    lab.up(more=RUNS_CLOCK)
     for wires in [], [("a.y", "b.u"), ("b.y", "a.u")]:
         run = lab.submit(lab.scenario("run", {"a": "m", "b": opening_at(50)}, wires, 60, 24_000))
         assert lab.columns(run)["a.y"][-1] == lab.reference("--once")["a.y"][-1] == 3

@@ -85,7 +85,7 @@ def check_disks() -> None: ...
 def disk_lack(path: bytes, /) -> int:
     """ENOSPC or EROFS if its disk takes no more, and otherwise 0."""
 
-def watch_addresses(is_probe: bool, /) -> None:
+def watch_addresses(is_probe: bool, stops_sockets: bool, /) -> None:
     """Starts a thread that notes the socket addresses that this one and its heirs use. Raises OSError."""
 
 def note_steps_from(progress_fd: int, /) -> None:
@@ -93,6 +93,9 @@ def note_steps_from(progress_fd: int, /) -> None:
 
 def take_addresses() -> bytes:
     """The new uses, in order: a letter, the address padded to 111 bytes, and an Int64 step."""
+
+def show_date(date_s: int, /) -> None:
+    """From now on, this process's libraries see a clock that has just shown that date. Legal once."""
 
 def count_loads() -> int:
     """How many libraries this process has ever loaded."""

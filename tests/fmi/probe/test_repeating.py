@@ -5,6 +5,7 @@ import time
 import pytest
 from support import fmus, snippets
 from support.lab import Lab, Y, var
+from support.solvers import needs_namespaces
 
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
@@ -39,6 +40,15 @@ def test_a_model_that_times_itself_keeps_its_other_outputs_in_its_platform(tmp_p
 def test_random_bytes_are_found_although_the_model_reads_the_clock(tmp_path):
     fmu = snippets.build(tmp_path / "m.fmu", step="unsigned n; getrandom(&n, 4, 0); y = n + time(0);")
     assert not probe(unpack(fmu, tmp_path / "m")).repeatable
+
+
+@needs_namespaces
+@pytest.mark.parametrize(("step", "asks"), [(STEP, False), ("import socket; socket.if_nameindex()", True)])
+def test_only_a_python_models_own_question_for_network_cards_counts(tmp_path, step, asks):  # bug 4025
+    content = fmus.content_of(fmus.build("python", tmp_path))
+    source = content["resources/python_lag.py"].decode().replace(STEP, step)
+    fmus.pack(tmp_path / "m.fmu", content | {"resources/python_lag.py": source})
+    assert ("network cards" in str(probe(unpack(tmp_path / "m.fmu", tmp_path / "m")).missed_server)) == asks
 
 
 def test_a_python_model_has_one_hash_seed_in_the_probe_the_reference_and_a_fleet(tmp_path, monkeypatch):

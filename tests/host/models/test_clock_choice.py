@@ -1,9 +1,11 @@
 """A model whose outputs follow the choice of clock is offered only once its owner has chosen (bug 5054)."""
 
+import time
+
 import pytest
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from support import snippets
-from support.lab import Lab, Y
+from support.lab import Y
 
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
@@ -34,7 +36,18 @@ def test_a_seed_from_the_clock_needs_no_choice(tmp_path, seed):
     assert found.repeatable and not found.needs_clock_choice
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5059: a probe takes only default steps")
-def test_a_timeout_that_only_a_longer_step_trips_is_found(tmp_path):
-    fmu = Lab(tmp_path).fmu("m", [Y], top="#include <time.h>", step=WATCHDOG)
-    assert probe(unpack(fmu, tmp_path / "m")).needs_clock_choice
+def test_an_open_model_that_follows_the_date_is_refused_until_its_owner_says_so(lab):  # bug 661
+    for name in "unsaid", "said":
+        lab.fmu(
+            name,
+            [Y],
+            top="#include <time.h>",
+            step=f"R[2] = fmin(time(0) / 86400 - {int(time.time()) // 86400}, 0);",
+        )
+    lab.up(more='defaults.images = false\npolicy.said.clock = "host"')
+    assert lab.run({"a": "said"})["a.y"][-1] == 0
+    assert lab.convoy("submit", lab.scenario("other", {"a": "unsaid"})).returncode
+    (config,) = lab.dir.glob("nodes/s-*/host.toml")
+    assert (
+        '`clock = "host"` under [policy."unsaid"]' in lab.convoy("host", "check", "--config", config).stdout
+    )

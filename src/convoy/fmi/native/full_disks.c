@@ -6,6 +6,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/param.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
@@ -68,6 +69,17 @@ bool disks_watch(const char *paths, size_t size) {
     watched = memcpy(kept, paths, size), watched_end = kept + size;
     check();
     return start_own_thread(keep_checking);
+}
+
+/* A disk refuses that at once, and is never seen full. The blocks that the file has may lie anywhere in it. */
+void disks_check_allocation(const char *file, int mode, int64_t offset, int64_t size) {
+    struct stat now;
+    uint64_t free_bytes;
+    if (mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_ZERO_RANGE) || offset < 0 || size <= 0 || size > INT64_MAX - offset) return;
+    if (stat(file, &now) || !S_ISREG(now.st_mode)) return;
+    int64_t held = now.st_blocks * 512, needed = MAX(size - held, offset + size - MAX(offset, MAX(now.st_size, held)));
+    lack_or_room(file, &free_bytes);
+    if (needed > 0 && (uint64_t)needed > free_bytes) trouble_end(ENOSPC);
 }
 
 void disks_check_before(long number, const long argument[]) {

@@ -4,10 +4,12 @@
 
 #include <stdbool.h>
 #include <stddef.h>
+#include <stdint.h>
 
 int disk_lack(const char *path); /* ENOSPC or EROFS if its disk takes no more, and otherwise 0 */
 bool disks_watch(const char *paths, size_t size); /* each path ends with a NUL. False with errno set */
 void disks_check(void); /* returns only if all those have room */
 void disks_check_before(long number, const long argument[]); /* likewise, if that system call could free some */
+void disks_check_allocation(const char *file, int mode, int64_t offset, int64_t size); /* likewise, for what `fallocate` needs */
 
 #endif

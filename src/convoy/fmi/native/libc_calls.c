@@ -24,6 +24,7 @@
 #include <time.h>
 
 #include "../runner/clock.h"
+#include "addresses.h"
 #include "neighbours.h"
 #include "own_call.h"
 
@@ -159,6 +160,7 @@ static long waiting_call(long number, long a, long b, long c, long d, long e, lo
     pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &before);
     long result = trouble_call(number, a, b, c, d, e, f);
     pthread_setcanceltype(before, NULL);
+    addresses_note_own(number, (long[]){a, b, c, d, e, f}, result);
     return with_errno(result);
 }
 
@@ -210,7 +212,9 @@ static void prepare(void) {}
     X(dup, call, dup, a) X(pipe, call, pipe2, a) X(pipe2, call, pipe2, a, b) X(eventfd, call, eventfd2, a, b)           \
     X(memfd_create, call, memfd_create, a, b) X(epoll_create, call, epoll_create, a) X(epoll_create1, call, epoll_create1, a) \
     X(socket, call, socket, a, b, c) X(socketpair, call, socketpair, a, b, c, d) X(shmget, call, shmget, a, b, c)       \
-    X(accept, waiting_call, accept, a, b, c) X(accept4, waiting_call, accept4, a, b, c, d)
+    X(accept, waiting_call, accept, a, b, c) X(accept4, waiting_call, accept4, a, b, c, d)                              \
+    X(connect, waiting_call, connect, a, b, (int)c) X(sendmsg, waiting_call, sendmsg, a, b, c)                          \
+    X(sendto, waiting_call, sendto, a, b, c, d, e, (int)f)
 #define OTHER_CALLS(X) X(posix_fallocate) X(syscall)
 #endif
 

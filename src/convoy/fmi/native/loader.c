@@ -116,6 +116,30 @@ static void bind(const Object *object, void *(*ours_for)(const char *name)) {
     }
 }
 
+static struct { const char *name; void *ours; } replaced;
+
+static void *replacement(const char *name) { return strcmp(name, replaced.name) ? NULL : replaced.ours; }
+
+static int replace_in_object(struct dl_phdr_info *info, size_t size, void *unused) {
+    Object object = object_of(info);
+    if (!object.symbols) return 0;
+    bind(&object, replacement);
+    if (!strstr(object.path, "/" LIBC_SO)) return 0;
+    for (const Elf64_Sym *entry = NULL; (entry = object_find(&object, replaced.name, entry));) {
+        Elf64_Sym plain = *entry; /* libc's may be a resolver */
+        uintptr_t head;
+        plain.st_info = ELF64_ST_INFO(ELF64_ST_BIND(entry->st_info), STT_FUNC);
+        memcpy(&head, &plain, sizeof head);
+        object_write(&object, entry, head), object_write(&object, &entry->st_value, (uintptr_t)replaced.ours - object.base);
+    }
+    return 0;
+}
+
+void loader_replace(const char *name, void *ours) {
+    replaced.name = name, replaced.ours = ours;
+    dl_iterate_phdr(replace_in_object, NULL);
+}
+
 static int bind_if_cpps(struct dl_phdr_info *info, size_t size, void *model) {
     if (!strstr(info->dlpi_name, "/libstdc++.so")) return 0;
     Object object = object_of(info);

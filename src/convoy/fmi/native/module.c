@@ -126,8 +126,8 @@ static PyMethodDef FUNCTIONS[] = {
     METHOD("watch_trouble", watch_trouble, METH_NOARGS),
     METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
     METHOD("count_loads", count_loads, METH_NOARGS),
-    METHOD("watch_addresses", watch_addresses, METH_O), METHOD("take_addresses", take_addresses, METH_NOARGS),
-    METHOD("note_steps_from", note_steps_from, METH_VARARGS),
+    METHOD("watch_addresses", watch_addresses, METH_VARARGS), METHOD("take_addresses", take_addresses, METH_NOARGS),
+    METHOD("note_steps_from", note_steps_from, METH_VARARGS), METHOD("show_date", show_date, METH_VARARGS),
     METHOD("cpuid", cpuid, METH_VARARGS), METHOD("shift_addresses", shift_addresses, METH_O),
     METHOD("maths_features", maths_features, METH_NOARGS), METHOD("follow_units", follow_units, METH_NOARGS), {NULL}};
 

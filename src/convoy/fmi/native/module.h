@@ -1,4 +1,4 @@
-/* What the files that know Python share: module.c, line.c, platform.c and addresses.c. */
+/* What the files that know Python share: module.c, line.c, platform.c, addresses.c and false_date.c. */
 #ifndef CONVOY_MODULE_H
 #define CONVOY_MODULE_H
 
@@ -15,5 +15,6 @@ PyObject *count_loads(PyObject *, PyObject *);
 PyObject *watch_addresses(PyObject *, PyObject *);
 PyObject *note_steps_from(PyObject *, PyObject *);
 PyObject *take_addresses(PyObject *, PyObject *);
+PyObject *show_date(PyObject *, PyObject *);
 
 #endif

@@ -170,7 +170,8 @@ static int changed_fd(long result, long number, const long argument[]) {
 #else
 static long make_call(long number, const long argument[]) {
     disks_check_before(number, argument);
-    return kernel_call(number, argument[0], argument[1], argument[2], argument[3], argument[4], argument[5]);
+    long last = number == SYS_fallocate ? OWN_CALL_MARK : argument[5]; /* or it would wait in the filter of addresses.c */
+    return kernel_call(number, argument[0], argument[1], argument[2], argument[3], argument[4], last);
 }
 #endif
 

@@ -9,6 +9,7 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.sandbox.confinement import in_policy
 from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.fmi.sandbox.sharing import SYSTEM_LIBRARIES
+from convoy.scenario.model.interface import DAY_S
 
 _TICK_S = 0.02  # C's time() lags by up to one of the kernel's ticks
 _CLOCKS = re.compile(
@@ -33,9 +34,22 @@ def may_be_read(model: Model) -> bool:
 
 def choice_advice(name: str) -> str:
     return (
-        "it gives other outputs on the run's clock, which follows simulated time, than on its host's. "
+        "it can give other outputs on the run's clock, which follows simulated time, than on its host's. "
         f'Add `images = false` for the host\'s clock, or `clock = "run"`, {in_policy(name)}'
     )
+
+
+def date_advice(name: str) -> str:
+    return (
+        "its outputs follow the host's date or time of day, so two runs of one scenario would differ. "
+        f'Give it a fixed seed. If that is meant, add `clock = "host"` {in_policy(name)}'
+    )
+
+
+def earlier_dates(model: Model, now: int) -> tuple[int, int]:
+    """Each begins a minute. A licence manager that can keep notes must not take them for tampering."""
+    span_s = 60 if model.access.reaches_out else DAY_S + 3660
+    return now - now % 60 - span_s, now - now % 60 - 2 * span_s
 
 
 def await_next_second() -> None:

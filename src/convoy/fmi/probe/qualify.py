@@ -27,6 +27,7 @@ from convoy.scenario.model.interface import DAY_S, PROBED_STEPS, SCOUT_DIFFERS, 
 NOT_DECLARED = "it does not declare that it can serialise its state"
 _FOLLOWED_STEPS = (100, 500)
 _OTHER_DATE_S = 400 * DAY_S + 3661  # two dates so far apart have no field in common
+_LEAP_S = DAY_S + 3661
 
 
 class Probe(Struct, frozen=True):
@@ -49,6 +50,7 @@ class Probe(Struct, frozen=True):
     differing: tuple[str, ...] = ()  # the outputs that do not repeat themselves, if all the others do
     fails_at_once: bool = False  # with its default parameters, it completed no step
     needs_clock_choice: bool = False  # it repeats itself on either clock, but with other outputs
+    follows_date: bool = False  # it is open, and repeats itself only within a minute or a day
 
 
 class Restore(Struct, frozen=True):
@@ -99,7 +101,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
             second.scouts_off = trials.run(plain)[0].scouts_off
         start: ProbedStart = "" if trials.late else "told_stop" if trials.stop_step else "plain"
         verdict = trials.with_calls(first, _verdict(first, second, problem or cut_short))
-        verdict = trials.in_runner(first, verdict)
+        verdict = trials.on_other_dates(first, trials.in_runner(first, verdict))
         # A passing trouble may have been what changed its inputs or its start.
         usual = start == "plain" and trials.varies == bool(model.inputs)
         if first.conduct and second.conduct and first.conduct.loads_like(second.conduct):
@@ -128,14 +130,19 @@ def evidence(
         scouts_off = second.problem or second.scouts_off
         growth = trials.growth(steps) if verdict.repeatable and not scouts_off else ()
         needs = bool(trials.stop_step), trials.late
-        verdict = trials.in_runner(first, verdict)
+        verdict = trials.on_other_dates(first, trials.in_runner(first, verdict))
         verdict = replace(verdict, differing=trials.differing(first, verdict))
         scouts_off = scouts_off if verdict.images_problem else verdict.scouts_problem
         return Evidence(verdict, steps, step_s, trials.varies, tuple(restores), scouts_off, growth, *needs)
 
 
+def _agree(one: Outcome, other: Outcome) -> bool:
+    """In the steps that both have taken."""
+    return all(one.rows.get(step, row) == row for step, row in other.rows.items())
+
+
 def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Probe:
-    repeatable = all(first.rows.get(step, row) == row for step, row in second.rows.items())
+    repeatable = _agree(first, second)
     costs_s = [outcome.step_cost_s for outcome in (first, second) if outcome.step_cost_s]
     return Probe(
         repeatable=repeatable,
@@ -223,7 +230,9 @@ class _Trials:
     def with_calls(self, first: Outcome, verdict: Probe) -> Probe:
         """Adds what the watch of its calls has found. That takes one more life if `first` was not watched."""
         model = self._model
-        if confinement.is_confined(model) and not (confinement.is_watched(model) or self._processes.hung):
+        if confinement.is_confined(model) and not (
+            confinement.watches_programs(model) or self._processes.hung
+        ):
             (first,) = self.run(Pass(max(first.rows, default=0)), must_watch=True)
         return replace(verdict, missed_server=first.missed_server, meeting=first.meeting)
 
@@ -263,6 +272,8 @@ class _Trials:
             verdict = replace(verdict, repeatable=True, restore_problem="its outputs depend on its clock")
         elif not problem and _difference(first, saving):
             verdict = replace(verdict, needs_clock_choice=self._differs_by_its_clock(model, first))
+        elif not problem and model.may_read_clock:
+            verdict = replace(verdict, needs_clock_choice=self._has_timeout(model, saving))
         self._contained = None if problem else model
         verdict = replace(verdict, purity_problem=impurity or problem or saving.purity_problem)
         scouts_problem = verdict.scouts_problem if problem else saving.scouts_off
@@ -281,6 +292,35 @@ class _Trials:
         self._date, one = int(time.time()), Pass(max(first.rows))
         (inside,), (outside,) = self._run(model, one), self.run(one)
         return bool(_difference(first, inside)) and not _difference(first, outside)
+
+    def _has_timeout(self, model: Model, usual: Outcome) -> bool:
+        """Whether longer steps than the probe's would let the run's clock change its rows.
+
+        The leaps end before today, and a life without them begins on the same date. So no licence ends.
+        """
+        one, age_s = Pass(min(max(usual.rows), COMPARED_STEPS)), (COMPARED_STEPS + 1) * _LEAP_S
+        (leaping,) = self._run(model, one, age_s, _LEAP_S)
+        return not _agree(usual, leaping) and not _agree(leaping, *self._run(model, one, age_s))
+
+    def on_other_dates(self, first: Outcome, verdict: Probe) -> Probe:
+        """Adds whether an open model's rows follow the date.
+
+        It takes three unlike lives to say so. A licence that is not yet valid, or a deadline that has passed
+        for the kernel, is the same on both earlier dates. And one of them must repeat itself.
+        """
+        model = self._model
+        is_open = verdict.images_problem and not (model.binary.is_for_windows or self._processes.hung)
+        if not (is_open and model.may_read_clock and verdict.repeatable and first.rows):
+            return verdict
+
+        def life(date: int) -> Outcome:
+            one = Pass(min(max(first.rows), PROBED_STEPS))
+            return self._processes.run(replace(self._task(model), date=date), [one])[0]
+
+        near, far = clocks.earlier_dates(model, self._date)
+        if _agree(first, earlier := life(near)) or _agree(earlier, life(far)):
+            return verdict
+        return replace(verdict, follows_date=_agree(earlier, life(near)))
 
     def lasting(self, first: dict[str, int], second: dict[str, int]) -> dict[str, int]:
         """Of two lives' outputs, those that every probe would find, on any day. They go into its platform."""
@@ -301,8 +341,8 @@ class _Trials:
         """The passes, one after another, each in a new process and outside a runner."""
         return self._processes.run(replace(self._task(self._model), must_watch=must_watch), passes)
 
-    def _run(self, model: Model, one: Pass, age_s: int = 0) -> list[Outcome]:
-        return self._processes.run(replace(self._task(model), date=self._date - age_s), [one])
+    def _run(self, model: Model, one: Pass, age_s: int = 0, leap_s: float | None = None) -> list[Outcome]:
+        return self._processes.run(replace(self._task(model), date=self._date - age_s, leap_s=leap_s), [one])
 
     def _task(self, model: Model) -> Task:
         return Task(model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)

@@ -11,6 +11,7 @@ import resource
 import shutil
 import time
 import zlib
+from functools import partial
 from pathlib import Path
 from statistics import median_low
 
@@ -19,6 +20,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
+from convoy.fmi import _native
 from convoy.fmi.package import cell_layout, symbols
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
@@ -75,7 +77,8 @@ class Task(Struct):
     stop_step: int = 0  # if it is told a stop time
     late: bool = False  # its inputs are set before it is read, and start at 1 in place of 0
     must_watch: bool = False  # see `confine`
-    date: int | None = None  # for a runner
+    date: int | None = None  # that its clock shows at first. With none, an open model has the host's
+    leap_s: float | None = None  # how far a step moves a runner's clock, if not by its own length
 
 
 class Outcome(Struct):
@@ -111,6 +114,8 @@ def main() -> None:
         isolate.dedicate_process()
         if not task.model.is_contained:
             trouble.watch_instance(folder, task.model)
+            if task.date:
+                _native.show_date(task.date)
         _Life(task, folder, work_dir, outcome, progress_fd).run(task.one or _awaited_pass(folder, parent))
     except ConvoyError as error:
         if isinstance(error, Died) and trouble.error_of(error.exit_code):
@@ -175,7 +180,7 @@ class _Life:
         spec = GroupSpec(task.step_s, (unit,), input_cells, sum(v.cells for v in model.outputs))
         self._resident_before, self._mapped_before = _resident_bytes(), symbols.mapped()
         care = Care(task.stop_step, (0,) * bool(task.stop_step), (0,) * task.late, date=task.date)
-        make = ContainedGroup if model.is_contained else Group
+        make = partial(ContainedGroup, leap_s=task.leap_s) if model.is_contained else Group
         self._group = group = make(spec, [model], work_dir, progress_fd, care)
         group.read()
         group.set(self._input_row(0))

@@ -59,8 +59,12 @@ class ContainedGroup(Group):
         is_bare: bool = False,
         line: int = 0,
         is_moved: bool = False,
+        leap_s: float | None = None,
     ) -> None:
-        """A bare one has its files laid out, but loads no model. It can only `restore`."""
+        """A bare one has its files laid out, but loads no model. It can only `restore`.
+
+        A probe may have each step move the clock by `leap_s`.
+        """
         guarded = list(map(leave.guarded_inputs, spec.units, models))
         date = care.date if care else None
         self._last_step = care.last_step if care else 0
@@ -76,7 +80,7 @@ class ContainedGroup(Group):
             if is_moved:
                 move_loop(self._home)
             if date:
-                set_date(self._home, date, spec.step_s)
+                set_date(self._home, date, leap_s or spec.step_s)
             super().__init__(spec, models, self._home, progress_fd, care, first_index)
         except BaseException:
             self._home.close()

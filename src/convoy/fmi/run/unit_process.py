@@ -106,7 +106,7 @@ class UnitProcesses:
 
     def watch_calls(self, unit: str, model: Model, pid: int) -> None:
         """Legal once that process has confined itself."""
-        if confinement.is_watched(model):
+        if confinement.is_confined(model):
             self._callers.append((unit, model, pid))
 
     def missed_server(self, step: int) -> ModelError | None:

@@ -2,7 +2,8 @@
 
 In a probe, it also tells whether the instance could notice another: by a lock, or in the list of processes.
 
-Whether a call was answered plays no part.
+Whether a call was answered plays no part, unless its programs are not watched. That alone then shows what
+they serve.
 """
 
 import ipaddress
@@ -24,6 +25,7 @@ _MOST_NAMED = 8
 _NAME_SERVICE_PORT = 53
 NAME_SERVICE = "DNS"  # in `absent`, it stands for the look-up of any name that is not listed
 _BY_CHANCE = range(32768, 61000)  # the ports that a new network gives out
+NETWORK_CARD = "MAC"  # and this for the machine's network cards, to which a licence may be tied
 NOWHERE = "/dev/null/socket"  # no server can be there
 # The system's libraries look there by themselves, for a user's name, the log or a random id.
 _OF_THE_SYSTEM = ("/var/run/nscd", "/var/lib/sss", "/run/systemd", "/dev/log", "/run/uuidd", "/var/run/uuidd")
@@ -38,6 +40,7 @@ class Use(NamedTuple):
 
 _SERVING = Use("other", "opens a server of its own")
 _UNKNOWN = Use("other", "uses a socket whose address cannot be told")
+_CARDS = Use("other", "asks for the machine's network cards", entry=NETWORK_CARD)
 
 
 def address_text(host: str, port: int) -> str:
@@ -60,6 +63,7 @@ class Calls:
         shared_paths: Collection[str],
         absent: Collection[str],
         is_probe: bool,
+        of_programs: bool = True,
     ) -> None:
         self._absent = absent
         self._network, self._servers, self._own_addresses = network, servers, own_addresses
@@ -67,7 +71,7 @@ class Calls:
         self._meeting: str | None = None
         self._uses: dict[Use, int] = {}  # with the first step of each
         self._served: set[int | bytes] = set()  # as in `Use.place`
-        _native.watch_addresses(is_probe)
+        _native.watch_addresses(is_probe, of_programs)
 
     def excuse_so_far(self) -> None:
         self._take_notes()
@@ -104,7 +108,10 @@ class Calls:
 
     def _judge_notes(self) -> None:
         for letter, family, address, step in self._take_notes():
-            if (use := self._judge(letter, family, address)) and use.entry not in self._absent:
+            use = self._judge(letter, family, address)
+            if use and letter == b"a" and use.place is not None:
+                self._served.add(use.place)
+            elif use and use.entry not in self._absent:
                 self._uses.setdefault(use, step)
 
     def _is_own(self, use: Use) -> bool:
@@ -112,6 +119,8 @@ class Calls:
         return by_chance or use.place in self._served
 
     def _judge(self, use: bytes, family: int, address: bytes) -> Use | None:
+        if use == b"m":
+            return None if self._network == "host" else _CARDS
         if family == socket.AF_UNIX:
             return self._judge_file(use == b"s", address.rstrip(b"\0"))
         if family in (socket.AF_INET, socket.AF_INET6):

@@ -34,7 +34,7 @@ def confine(
 
     Gives the folder in which to make its units. Every process that runs models calls this once, before it
     loads one or has a second thread. Models that may share a process need nothing. Raises OSError.
-    With `must_watch`, its calls of servers are watched even if it is not `is_watched`.
+    With `must_watch`, its programs' calls of servers are watched whatever `watches_programs` says.
     """
     if not is_confined(model):
         return folder
@@ -59,13 +59,14 @@ def confine(
             network.set_up()
     if landlock_version >= landlock.USABLE:
         landlock.restrict({*writable, *_spellings(_COVERED)})
-    if must_watch or is_watched(model):
-        try:
-            watch(access, network, _spellings(access.shared_paths), is_probe)
-        except OSError as error:
-            if not access.network:  # else its owner's word must do
-                advice = missed_server_advice(model.name, f"its sockets cannot be watched here ({error})")
-                raise OSError(error.errno, advice) from None
+    try:
+        watch(
+            access, network, _spellings(access.shared_paths), is_probe, must_watch or watches_programs(model)
+        )
+    except OSError as error:
+        if not access.network:  # else its owner's word must do
+            advice = missed_server_advice(model.name, f"its sockets cannot be watched here ({error})")
+            raise OSError(error.errno, advice) from None
     return Path(namespaces.UNITS_FOLDER)
 
 
@@ -75,13 +76,13 @@ def is_confined(model: Model) -> bool:
     return bool(model.own_process) and not (may_do_without and namespaces.refusal())
 
 
-def is_watched(model: Model) -> bool:
-    """Whether its runs' calls of servers are.
+def watches_programs(model: Model) -> bool:
+    """Whether a confined model's runs are watched for its programs' calls of servers, as for its own.
 
-    A timer can interrupt a watched call. So a model that talks only to a server of its own is watched in just
-    one life of its probe, whose rows do not count.
+    A timer can interrupt such a call. So those of a model that talks only to a server of its own are watched
+    in just one life of its probe, whose rows do not count.
     """
-    return is_confined(model) and (model.access.network != "own" or bool(model.access.forward))
+    return model.access.network != "own" or bool(model.access.forward)
 
 
 def require(model: Model) -> None:
@@ -101,7 +102,7 @@ def missed_server_advice(name: str, doing: str) -> str:
         f"{doing}. List each server that it needs, as for its licence, {in_policy(name)}: "
         'as `forward = ["HOST:PORT"]`, or a socket file in `shared_paths`. '
         'If it starts a server of its own, add `network = "own"` there. '
-        'For this machine\'s network, add `network = "host"`'
+        'For this machine\'s network and its cards, add `network = "host"`'
     )
 
 

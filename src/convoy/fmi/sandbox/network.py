@@ -97,11 +97,13 @@ def _has_ipv6() -> bool:
     return addresses.exists() and bool(addresses.read_bytes())
 
 
-def watch(access: Access, own: OwnNetwork | None, shared_paths: Collection[str], is_probe: bool) -> None:
+def watch(
+    access: Access, own: OwnNetwork | None, shared_paths: Collection[str], is_probe: bool, of_programs: bool
+) -> None:
     """For `missed_server` and `meeting`. It starts a thread. Raises OSError."""
     global _calls
     servers, absent = (own.servers, own.absent) if own else ((), access.absent)
-    _calls = Calls(access.network, servers, machine()[1], shared_paths, absent, is_probe)
+    _calls = Calls(access.network, servers, machine()[1], shared_paths, absent, is_probe, of_programs)
 
 
 def excuse_calls_so_far() -> None:

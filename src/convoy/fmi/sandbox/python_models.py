@@ -31,8 +31,22 @@ def is_python_model(resources: Path) -> bool:
 def prepare(resources: Path) -> None:
     """Call it before a unit is instantiated. One that loads libraries has its process to itself."""
     _native.put_own_names_first(*EXCEPTED_NAMES, is_python_model(resources))
-    if LOGGING in os.environ and is_python_model(resources):
-        _log_tracebacks(resources)
+    if is_python_model(resources):
+        _spare_network_cards()
+        if LOGGING in os.environ:
+            _log_tracebacks(resources)
+
+
+@functools.cache
+def _spare_network_cards() -> None:
+    """PythonFMU asks for one to make an id that no run uses. Only the model's own questions are to count."""
+    import uuid
+
+    def uuid1(*arguments: Any, true: Any = uuid.uuid1, **keywords: Any) -> Any:
+        is_pythonfmus = sys._getframe(1).f_globals.get("__name__", "").startswith("pythonfmu")
+        return uuid.uuid4() if is_pythonfmus else true(*arguments, **keywords)
+
+    uuid.uuid1 = uuid1
 
 
 def _log_tracebacks(resources: Path) -> None:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.fmi.package.model import Access
-from convoy.fmi.probe.clocks import choice_advice
+from convoy.fmi.probe.clocks import choice_advice, date_advice
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import Evidence, evidence
 from convoy.fmi.sandbox.confinement import meeting_advice, missed_server_advice
@@ -46,6 +46,8 @@ def explain(name: str, found: Evidence) -> Iterator[str]:
         yield f"Take care: {meeting_advice(name, probe.meeting)}."
     if probe.needs_clock_choice:
         yield f"Take care: {choice_advice(name)}."
+    if probe.follows_date:
+        yield f"Take care: {date_advice(name)}."
     if probe.problem:
         yield f"It did not run to the end: {probe.problem}"
         return

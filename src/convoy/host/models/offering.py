@@ -40,8 +40,11 @@ def offer_of(
     """Raises Refused if the rules' patterns are past a limit, or they lack a line that the model needs."""
     if prepared.meeting and not (rules.host_seats or rules.seats == 1):
         raise Refused(confinement.meeting_advice(name, prepared.meeting))
-    if current and prepared.needs_clock_choice and not config.policy_of(name).clock:
+    clock = config.policy_of(name).clock
+    if current and prepared.needs_clock_choice and clock != "run":
         raise Refused(clocks.choice_advice(name))
+    if current and prepared.follows_date and clock != "host":
+        raise Refused(clocks.date_advice(name))
     model = prepared.model
     is_vouched_for = chosen(config.exact_state, name) and prepared.restores
     scouts_problem = prepared.scouts_problem or (REACHES_OUT if model.access.reaches_out else None)

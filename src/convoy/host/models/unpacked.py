@@ -47,6 +47,7 @@ class Prepared(Struct):
     address_limit: int = resource.RLIM_INFINITY  # of its probe. No runner starts under `ulimit -v`
     meeting: str | None = None  # how its instances could notice each other
     needs_clock_choice: bool = False
+    follows_date: bool = False
 
 
 class Order(Struct):

@@ -78,7 +78,7 @@ class Policy(Struct, frozen=True):
     network: Network | None = None
     unconfined: bool | None = None  # it runs without namespaces where the machine refuses them
     images: bool | None = None  # false keeps a contained model out of runners; see docs/snapshots.md
-    clock: Literal["run"] | None = None  # for a model whose probe gives other outputs on that clock
+    clock: Literal["run", "host"] | None = None  # that clock may change its outputs, as its probe has shown
     date_days: Annotated[int, Meta(ge=0, le=1_000_000)] | None = None  # how old a date a rerun may inherit
     warnings: bool | None = None  # false: they stay on this host, and two copies need not agree in them
     compute_once: bool | None = None  # of 0.6.0. It is ignored, with a note
@@ -107,7 +107,7 @@ class Policy(Struct, frozen=True):
 
 
 def _absent_server(entry: str) -> str:
-    if entry == calls.NAME_SERVICE or entry.startswith(("/", "./", "@")):
+    if entry in (calls.NAME_SERVICE, calls.NETWORK_CARD) or entry.startswith(("/", "./", "@")):
         return entry
     return calls.address_text(*_server(entry, "absent"))
 
