@@ -13,7 +13,7 @@ import pytest
 import convoy
 
 ROOT = Path(convoy.__file__).parent
-BASE = {"capabilities", "errors", "file_io", "shares", "text", "scenario", "wire"}
+BASE = {"capabilities", "errors", "file_io", "shares", "spare_room", "text", "scenario", "wire"}
 MAY_IMPORT = {
     "scenario": {"capabilities", "errors", "text"},
     "wire": {"capabilities", "errors", "file_io", "text", "scenario"},

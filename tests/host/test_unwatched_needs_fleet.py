@@ -28,19 +28,26 @@ def test_no_row_follows_a_programs_refused_request_for_disk(lab):
     assert lab.columns(run)["a.y"][-1] == 1
 
 
-@pytest.mark.xfail(strict=False, reason="bug 5336: a place costs what the probe took")
 def test_a_host_takes_no_second_run_while_the_first_fills_its_memory(lab):
     lab.fmu("m", [U, Y, GAIN], leave="m->s.p = memset(malloc(R[3] * 1e6), 1, R[3] * 1e6);")
     gate = lab.gate(10)
     lab.up(more="cores = 8\nmemory_bytes = 200_000_000\ndefaults.images = false")
     file = lab.scenario("run", {"a": ("m", "parameters.gain = 150")}, step=1, stop=20, more=gate.unit("a.u"))
-    lab.wait(lab.submit(file), gate.reached)
-    second = lab.wait(lab.submit(file), lambda status: gate.reached(status) or "memory" in str(status))
-    assert not gate.reached(second)
+    lab.wait(first := lab.submit(file), gate.reached)
+    second = lab.submit(file)
+    gate.hold_at(15)
+    lab.wait(first, gate.reached)
+    gate.release()
+    assert lab.wait(first)["state"] == lab.wait(second)["state"] == "finished"
+
+    def first_time(event, run):
+        entries = audit_entries(lab.dir, event)
+        return min(each["time"] for each in entries if (each["run"], each["models"]) == (run, ["m"]))
+
+    assert first_time("started", second) >= first_time("ended", first)  # bug 5336
 
 
 @pytest.mark.own_mounts
-@pytest.mark.xfail(strict=False, reason="bug 5339: an image takes the last of the disk")
 def test_images_that_do_not_fit_end_no_open_model(lab):
     noise = "long *p = m->s.p = malloc(R[3] * 1e6); for (long i = 0; i < R[3] * 125000; i++) p[i] = random();"
     lab.fmu("pack", [U, Y, GAIN], leave=noise, step="for (volatile int i = 0; i < 2e6; i++);")

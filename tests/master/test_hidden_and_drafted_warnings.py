@@ -30,17 +30,17 @@ def hide_warnings(world, *hosts):
         agent.policy_changed(before)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5337: hidden counts as not given")
-def test_a_run_finishes_while_only_one_host_hides_them():
-    world = world_of()
-    hide_warnings(world, "birch-1")
+@pytest.mark.parametrize("seats", [None, 1])
+@pytest.mark.parametrize("host", ["birch-1", "birch-2"])
+def test_a_run_finishes_while_only_one_host_hides_them(host, seats):  # bug 5337
+    world = world_of(**{"seats": seats} if seats else {})
+    hide_warnings(world, host)
     log = world.submit(toys.ring(SUPPLIERS, 100), scouts=False)
     world.finish()
     assert log.status().error is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5338: a copy keeps its first policy")
-def test_hiding_them_reaches_a_run_under_way():
+def test_hiding_them_reaches_a_run_under_way():  # bug 5338
     world = world_of()
     log = world.submit(toys.ring(SUPPLIERS, 400), scouts=False)
     world.until(lambda: log.status().saved_step > 20)

@@ -22,6 +22,7 @@ from convoy.host.base.worker_messages import (
     Broke,
     Create,
     FromWorker,
+    Housed,
     Initialised,
     Opened,
     Restore,
@@ -101,6 +102,8 @@ class HostingAgent(Protocol):
 
     def note_loaded(self, place: Reserve) -> None: ...
 
+    def note_memory(self, place: Reserve, taken_bytes: int) -> None: ...
+
     def evict(self, hosted: "HostedCopy") -> None: ...
 
 
@@ -169,11 +172,9 @@ class HostedCopy:
         )
         self._outlook_s = shell.now_s()  # when its master last heard its cost
         self.is_second = place.second  # it only computes rows again
+        self._housing: dict[int, int] = {}
         self._reference: str | None = None
         self._builds = {unit.sha256 for unit in place.spec.units}
-        self._unheard = {
-            at for at, unit in enumerate(place.spec.units) if config.policy_of(unit.model).warnings is False
-        }
         self._transcript = None if start.beginning else Transcript(start.care, self._tell)
         self.follow_policy()
         create = Create(start, place.spec, models, self._restoring, place.run)
@@ -203,7 +204,9 @@ class HostedCopy:
 
     def follow_policy(self) -> None:
         config, units = self._agent.config, self.place.spec.units
-        self._reaches_out = any(config.policy_of(unit.model).access().reaches_out for unit in units)
+        policies = [config.policy_of(unit.model) for unit in units]
+        self._unheard = {at for at, policy in enumerate(policies) if policy.warnings is False}
+        self._reaches_out = any(policy.access().reaches_out for policy in policies)
         self._may_scout = not self._reaches_out and all(config.may_scout(unit.model) for unit in units)
 
     def is_idle(self, now_s: float) -> bool:
@@ -414,6 +417,10 @@ class HostedCopy:
                 self._initialising_s, self._unreported_cpu_s = message.cpu_s, 0.0
                 self._agent.turns.use.add(self._gate.account, message.cpu_s)
                 continue
+            elif type(message) is Housed:
+                self._housing = message.own_bytes
+                self._measure_memory()
+                continue
             elif type(message) is WarningText:
                 name = self.place.spec.units[message.unit].name
                 self.record("warned", unit=name, step=message.step, detail=message.detail)
@@ -443,12 +450,14 @@ class HostedCopy:
         self._gate.note_answer(messages, cpu_s + ANSWER_CPU_S, self._pending.owed, now_s)
 
     def _drop_warnings(self, message: FromWorker) -> None:
-        """Those of the models whose owner keeps them at home."""
-        if isinstance(message, Attached | Reading) and message.warned:
-            message.warned = tuple(unit for unit in message.warned if unit not in self._unheard)
-        elif isinstance(message, Outputs) and message.warned:
-            bits = warned_steps.unpack(message.warned, len(self.place.spec.units))
-            message.warned = warned_steps.pack({at: bits[at] for at in bits.keys() - self._unheard})
+        """Those of the models whose owner keeps them at home. It says so, whether or not they have warned."""
+        hidden = [warned_steps.HIDDEN + at for at in sorted(self._unheard)]
+        if isinstance(message, Attached | Reading) and message.warned is not None:
+            message.warned = (*(unit for unit in message.warned if unit not in self._unheard), *hidden)
+        elif isinstance(message, Outputs):
+            bits = warned_steps.unpack(message.warned, len(self.place.spec.units)) if message.warned else {}
+            shown = {at: bits[at] for at in bits.keys() - self._unheard}
+            message.warned = warned_steps.pack(shown | dict.fromkeys(hidden, (1 << message.count) - 1))
 
     def _published_outputs(self, unit: UnitSpec) -> set[str]:
         offered = (offer.interface for offer in self._agent.library.offers())
@@ -502,6 +511,11 @@ class HostedCopy:
             self._agent.evict(self)
         elif step > 0 and self._shell.now_s() - self._outlook_s >= shifts * _OUTLOOK_S:
             self._tell_outlook(replays)
+            self._measure_memory()
+
+    def _measure_memory(self) -> None:
+        if self._housing:
+            self._agent.note_memory(self.place, self._worker.memory_bytes(self._housing))
 
     def _tell_outlook(self, replays: SharedReplays) -> None:
         self._outlook_s, cost = self._shell.now_s(), self.snapshotting.cost

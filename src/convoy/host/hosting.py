@@ -235,6 +235,9 @@ class Hosting:
         self._review_due = True
         self.on_room()
 
+    def note_memory(self, place: Reserve, taken_bytes: int) -> None:
+        self._review_due |= self.places.excess.note(place, taken_bytes)
+
     def _attach(self, broker: str, attach: Attach | Resume) -> None:
         hosted = self.copies.get(attach.copy)
         if hosted is None:
@@ -275,6 +278,7 @@ class Hosting:
             del self._by_run[place.run]
         self.places.started.add(place, -1)
         self.places.idle.pop(place.copy, None)
+        self.places.excess.forget(place)
         self.places.starts.note_ended(place)
         self.places.leaving.add(place)
         self._review_due = True

@@ -1,7 +1,8 @@
 """Counts each step in which a unit answered Warning once, however many copies take it.
 
 A step is counted when its row is saved, so none is that a rewind, a stop or a failure takes back. Warnings
-are compared like rows: a step is saved only if both copies warned in it, or neither did.
+are compared like rows: a step is saved only if both copies warned in it, or neither did, or the
+host of either hides that.
 See journal/warnings.md.
 """
 
@@ -14,7 +15,7 @@ from convoy.master.exact.marks import UNLIMITED
 from convoy.master.runlog import RunLog
 from convoy.scenario.model.plan import Plan
 from convoy.wire.formats.records import Kind
-from convoy.wire.formats.warned_steps import Warned, WarnedSteps, pack, unpack
+from convoy.wire.formats.warned_steps import HIDDEN, Warned, WarnedSteps, pack, unpack
 from convoy.wire.messages.status import Warnings
 from convoy.wire.messages.stepping import Attached, Beginning, Outputs
 
@@ -81,7 +82,9 @@ class WarningCount:
         """A unit that warned while initialising in this copy alone, or in the first alone."""
         if not self._at_start or attached.warned is None:
             return None
-        return min(self._at_start[group].symmetric_difference(attached.warned), default=None)
+        first, told = self._at_start[group], {*self._at_start[group], *attached.warned}
+        unlike = first.symmetric_difference(attached.warned)
+        return min((unit for unit in unlike if unit < HIDDEN and HIDDEN + unit not in told), default=None)
 
     def expect_unknown(self, groups: list[int]) -> None:
         """These have warned in unsaved steps of an earlier run. The first copy to take one shows if there."""
@@ -108,8 +111,9 @@ class WarningCount:
             return None
         known, bits = self._groups[group].get(first, count), self._bits(group, outputs.warned)
         skipped, found = first - outputs.first_step, []
-        for unit in known.keys() | bits.keys():
-            if unlike := (known.get(unit, 0) ^ (bits.get(unit, 0) >> skipped)) % (1 << count):
+        for unit in {each % HIDDEN for each in known.keys() | bits.keys()}:
+            hidden = known.get(HIDDEN + unit, 0) | bits.get(HIDDEN + unit, 0) >> skipped
+            if unlike := ((known.get(unit, 0) ^ bits.get(unit, 0) >> skipped) & ~hidden) % (1 << count):
                 found.append((first + (unlike & -unlike).bit_length() - 1, unit))
         return min(found, default=None)
 
@@ -143,6 +147,8 @@ class WarningCount:
             self._last_step = last_step
             for group, steps in zip(self._plan.groups, self._groups, strict=True):
                 for at, bits in steps.get(first, last_step + 1 - first).items():
+                    if at >= HIDDEN:
+                        continue
                     name, lowest = group.spec.units[at].name, (bits & -bits).bit_length() - 1
                     before = units.get(name, Warnings(0, first + lowest))
                     units[name] = Warnings(before.steps + bits.bit_count(), before.first_step)

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from msgspec import DecodeError, Struct, msgpack
 
+from convoy import spare_room
 from convoy.vault._native import changes, patch
 
 _PAGE_BYTES, _BLOCK_BYTES = 4096, 128 << 10
@@ -80,6 +81,7 @@ def apply(file: Path, data: bytes) -> bool:
         delta = msgpack.decode(data, type=_Delta)
         with file.open("r+b") as stream:
             fd = stream.fileno()
+            spare_room.require(fd, delta.words_bytes - os.fstat(fd).st_size)
             moved = [(to, os.pread(fd, size, at) if at >= 0 else bytes(size)) for to, at, size in delta.moves]
             stream.truncate(delta.words_bytes)
             for to, part in *moved, (delta.words_bytes, delta.tail):

@@ -29,6 +29,7 @@ from typing import Annotated, NamedTuple, TypeVar
 
 import msgspec
 
+from convoy import spare_room
 from convoy.objects.store import MOST_OBJECT_BYTES, Entry
 from convoy.vault import chunks, deltas
 from convoy.vault.access import Vault, VaultDown, discard, in_thread
@@ -147,6 +148,7 @@ def _write_at(file: Path, offsets: Iterable[int], data: bytes) -> None:
     with file.open("r+b") as stream:
         for offset in offsets:
             stream.seek(offset)
+            spare_room.require(stream.fileno(), len(data))
             stream.write(data)
 
 

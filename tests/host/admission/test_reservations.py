@@ -269,3 +269,26 @@ def test_a_large_batch_does_not_wait_for_the_ends_of_runs_of_a_lower_priority():
         host.end_oldest()
     host.places.tick(0.5, True)
     assert not host.review()
+
+
+def test_a_place_costs_what_its_copy_was_seen_to_take():  # bug 5336
+    host = Host()
+    host.ask("ash", 1, memory_bytes=10)
+    host.fill()
+    (first,) = host.asked.values()
+    host.places.excess.note(first, 400)
+    host.ask("ash", 5, memory_bytes=10)
+    assert host.review() == {"ash": 1}
+    host.places.excess.note(first, 1200)
+    assert not host.review()
+    host.ask("ash", 1, memory_bytes=10, second=True)  # its run could never end without it
+    assert host.review() == {"ash": 1}
+    host.start()
+    for each in list(host.places.started.places.values()):
+        host.places.started.add(each, -1)
+        host.places.excess.forget(each)
+    assert host.review() == {"ash": 1}
+    (small,) = host.granted.values()
+    host.start()
+    host.places.excess.note(small, 5)
+    assert host.review()["ash"] > 1

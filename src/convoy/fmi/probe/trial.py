@@ -19,6 +19,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from convoy import spare_room
 from convoy.errors import ConvoyError
 from convoy.fmi import _native
 from convoy.fmi.package import cell_layout, symbols
@@ -101,6 +102,7 @@ class Outcome(Struct):
 
 def main() -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    spare_room.waive()
     folder, parent = Path.cwd(), os.getppid()
     task = msgspec.msgpack.decode((folder / "task").read_bytes(), type=Task)
     child_programs.join(family := child_programs.family_of(folder))

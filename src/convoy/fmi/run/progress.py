@@ -92,6 +92,14 @@ def runnable_cpu_s(fd: int) -> float | None:
     return None
 
 
+def private_bytes(pid: int) -> int:
+    """The memory of a process that no file backs. 0 if it has ended."""
+    with suppress(OSError):
+        _, resident, shared, *_ = map(int, _contents(f"/proc/{pid}/statm").split())
+        return (resident - shared) * os.sysconf("SC_PAGESIZE")
+    return 0
+
+
 def _task(signer: int) -> tuple[str, list[str]]:
     """A process and its threads. A driver's thread stands alone, as the others work for other copies."""
     process = f"/proc/{signer}"

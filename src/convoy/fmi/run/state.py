@@ -12,6 +12,7 @@ from typing import BinaryIO
 
 import msgspec
 
+from convoy import spare_room
 from convoy.errors import ConvoyError, Refused
 from convoy.fmi.run.loop import Loop
 from convoy.scenario.model.plan import GroupSpec
@@ -34,7 +35,7 @@ def save(loop: Loop, spec: GroupSpec, in_python: bool, trail: Trail, path: Path)
     """A unit that runs `in_python` is alone in its process, so the `random` module is its own."""
     random = sys.modules.get("random") if in_python else None
     generators = [(loop.get_random48(at), random and random.getstate()) for at in range(len(spec.units))]
-    with path.open("wb") as file:
+    with spare_room.new_file(path) as file:
         file.write(_MAGIC)
         _write(file, identity(spec))
         _write(file, loop.get_state())
@@ -72,7 +73,7 @@ def restore(loop: Loop, spec: GroupSpec, path: Path) -> Trail:
 
 def save_parts(spec: GroupSpec, parts: Sequence[bytes], trail: Trail, path: Path) -> None:
     """For a group whose units each save their own state."""
-    with path.open("wb") as file:
+    with spare_room.new_file(path) as file:
         file.write(_MAGIC_OF_PARTS)
         for part in identity(spec), *parts, msgspec.msgpack.encode(trail):
             _write(file, part)

@@ -42,6 +42,7 @@ class UnitProcesses:
     def __init__(self, is_driven: bool = False) -> None:
         """One that `is_driven` has only a thread of this process, and all its groups are contained."""
         self._is_driven = is_driven
+        self._own_bytes = 0 if is_driven else progress.private_bytes(os.getpid())
         self.is_bare, self.line = False, 0  # see ContainedGroup
         self._forked: dict[int, Remote] = {}
         self._contained: list[ContainedGroup] = []
@@ -57,6 +58,11 @@ class UnitProcesses:
     def stepping_pids(self) -> list[int]:
         """A driver's threads keep their priority, as one that waits for a core can hold up the others."""
         return self.pids if self._is_driven else [os.getpid(), *self.pids]
+
+    def housing(self) -> dict[int, int]:
+        """Those that hold models, each with the memory that it had before."""
+        in_python = self._forked.keys() | ({os.getpid()} if self._own_bytes else set())
+        return dict.fromkeys(self.pids, 0) | dict.fromkeys(in_python, self._own_bytes)
 
     def settle(self, folder: Path, models: Sequence[Model]) -> None:
         """Forks the children, which confine themselves. `models` has one for each unit.

@@ -20,6 +20,7 @@ import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
+from convoy import spare_room
 from convoy.errors import ConvoyError, Refused
 from convoy.fmi.runner import continuity, faults, guard, own_folder, purity, script, variables
 from convoy.fmi.runner.own_folder import Checksums, Entry, Span, Writer
@@ -106,7 +107,7 @@ def _instructions() -> frozenset[str]:
 def write(runner: Runner, checksums: Checksums, note: bytes, path: Path, stays_here: bool = False) -> None:
     """The runner notices nothing. One that `stays_here` has all its variables. Raises NoImage and OSError."""
     process, pure = f"/proc/{runner.pid}", None if runner.purity.problem else _MemorySum()
-    with path.open("wb") as file:
+    with spare_room.new_file(path) as file:
         out = Writer(file)
         out.add(_MAGIC)
         out.fill_page()

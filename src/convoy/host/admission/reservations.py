@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Mapping
 from math import inf
 from typing import NamedTuple
 
+from convoy.host.admission.excess_memory import ExcessCount, ExcessMemory
 from convoy.host.admission.shares import Account, account_of, fractions, share_of
 from convoy.host.admission.starts import Starts
 from convoy.shares import RecentUse
@@ -81,6 +82,7 @@ class Places:
         self._memory_bytes = memory_bytes
         self._refusal = refusal
         self.started = Usage()
+        self.excess = ExcessMemory()
         self.leaving = Usage()  # evicted, but their instances have yet to end
         self.idle: dict[str, Reserve] = {}  # the started copies that leave their cores to others
         self._unused_cores = 0.0  # of the other started copies' places
@@ -223,6 +225,8 @@ class Places:
         is_one = len(self._queued - held) < 2  # of the accounts, that has places yet to be answered
         at_quota: set[str] = set()  # such a customer waits for its own runs, and holds up nobody else
         awaited: Counter[str] = Counter()  # the seats that earlier places lack, which no later one may get
+        excess = ExcessCount(self.excess, usage.places.values()) if self._queue and self.excess else None
+        is_full = False
         for place in self._in_turn(parts):
             account = account_of(place)
             if account in paced and not held[account]:
@@ -252,6 +256,11 @@ class Places:
                 continue
             if not (self.has_memory(place) or (is_empty and is_first)):
                 break
+            # Only new runs wait for memory beyond the estimates, as one under way may be what holds it.
+            if excess and not (place.second or place.run in excess.started_runs or (is_empty and is_first)):
+                is_full = is_full or not self.has_memory(place, -excess.bytes_with(place))
+                if is_full:
+                    continue
             # Cores are overcommitted for an account's share, and for its first run whatever that asks for.
             has_share = (
                 usage.by_account.get(account, _NOTHING).cores + place.cores <= parts[account] * self._cores
@@ -262,6 +271,8 @@ class Places:
                 continue
             usage.add(place)
             counted.append(place)
+            if excess:
+                excess.add(place)
             if not (place.second or place.run in let_in):
                 part, own = parts[account], at_work[account]
                 has_enough = self.starts.has_enough(account, part, own, at_work.total() - own)

@@ -67,6 +67,9 @@ class Worker(Protocol):
 
     def progress(self) -> Progress: ...
 
+    def memory_bytes(self, own_bytes: dict[int, int]) -> int:
+        """What the processes of a `Housed` have taken since."""
+
     def cpu_shares(self) -> list[float]:
         """Each unit's part of its CPU. Empty if it has only one, or nothing is known."""
 

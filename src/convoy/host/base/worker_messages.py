@@ -100,6 +100,12 @@ class WarningText(Message):
     detail: str
 
 
+class Housed(Message):
+    """The processes in which its models now live."""
+
+    own_bytes: dict[int, int]  # by pid: the memory that each had before it was given any
+
+
 class Opened(Message):
     """A runner could not go on, and has been ended."""
 
@@ -109,7 +115,18 @@ class Opened(Message):
 
 ToWorker = Create | Restore | Exchange | Attach | Inputs | Guess | Save | Hold | Attend
 FromWorker = (
-    Reading | Initialised | Attached | Outputs | Scouted | Saved | Broke | Opened | WarningText | Left | Kept
+    Reading
+    | Initialised
+    | Attached
+    | Outputs
+    | Scouted
+    | Saved
+    | Broke
+    | Opened
+    | WarningText
+    | Left
+    | Kept
+    | Housed
 )
 
 

@@ -8,7 +8,16 @@ from collections.abc import Mapping, Sequence
 from convoy.errors import Refused
 from convoy.fmi.package.cell_layout import text_cells
 from convoy.host.owner.config import Rules, least
-from convoy.scenario.model import elements, limits, parameters, sized_variables, solvers, validation, widening
+from convoy.scenario.model import (
+    elements,
+    group_size,
+    limits,
+    parameters,
+    sized_variables,
+    solvers,
+    validation,
+    widening,
+)
 from convoy.scenario.model.interface import FLOATS, Interface, Value, Variable
 from convoy.scenario.model.limits import MAP_PAIRS
 from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, UnitSpec
@@ -99,6 +108,7 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
                 _check_parameter(unit.parameters[variable.name], variable, policies[unit.model])
             except Refused as error:
                 raise Refused(f"{unit.name}: parameter {quoted(variable.name)}: {error}") from None
+    group_size.require_fit(spec.units, interfaces)
 
 
 def _require_room(unit: UnitSpec, interface: Interface, policy: Rules) -> None:

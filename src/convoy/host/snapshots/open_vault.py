@@ -6,6 +6,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from convoy import spare_room
 from convoy.host.base.worker_messages import TRANSIT
 from convoy.host.owner.config import DEPLOYED_FILE, INHERITED_FILE, HostConfig
 from convoy.objects.store import DirectoryStore, Store
@@ -16,6 +17,7 @@ from convoy.vault.share import Share
 from convoy.wire.trust.key_files import lasting_secret, write_secret
 
 _PATIENCE_S = 3.0
+_MARK_BYTES = 4096  # a smaller object may be what lets others be deleted
 _SURVEYED_OBJECTS = 1000  # the newest, whose signers an upgraded host goes on trusting
 _EMPTY = "empty-folder-"  # and its inode: a folder that had nothing to inherit
 _PAYLOAD_SHARE = 0.95  # the rest is packet headers
@@ -23,10 +25,20 @@ _TYPICAL_CHUNK_BYTES = 160_000
 _LONGEST_ROUND_TRIP_S = 0.15  # that the downloads in flight must cover
 
 
+class _SparingStore(DirectoryStore):
+    """It may share its disk with the host's models."""
+
+    def put(self, key: str, data: bytes) -> None:
+        if len(data) > _MARK_BYTES:
+            with suppress(FileNotFoundError):  # the first object makes the folder
+                spare_room.require(self._root, len(data))
+        super().put(key, data)
+
+
 def open_store(config: HostConfig) -> Store:
     """Each supplier has a folder of its own, should several be given the same vault."""
     if not config.vault_is_s3:
-        return DirectoryStore(Path(config.vault) / config.supplier)
+        return _SparingStore(Path(config.vault) / config.supplier)
     from convoy.objects.s3 import S3Store
 
     bucket, _, prefix = config.vault.removeprefix("s3://").partition("/")

@@ -25,6 +25,7 @@ LARGE_BYTES = 4 << 20
 
 _CPU_SHARE = 0.02  # of the time, at most, goes into writing snapshots
 _RETRY_S = 2.0  # after the vault or the disk has failed
+_LONGEST_RETRY_S = 60.0  # of a write, as each that fails has taken the disk's free room for a moment
 _REPLAY_SHARE = 0.1  # of the recovery target; most of it goes on noticing the loss, starting and restoring
 _LEAST_REPLAY_S = 0.05  # that a snapshot must save, as taking and storing it cost about 15 ms of CPU
 # Crowding alone makes none due sooner. Each copy's bound is up to twice this, lest all take theirs at once.
@@ -83,6 +84,7 @@ class Snapshotting:
         self._written = _Written()
         self._on_written: Callable[[Saved], None] = lambda saved: None
         self._has_warned = False
+        self._retry_s = 0.0
         self._held_step = held_step
         self._crowded_replay_s = _CROWDED_REPLAY_S * (1 + crc32(place.copy.encode()) / (1 << 32))
         self.wants_origin = allowed and place.memory_bytes >= _ORIGIN_FROM_BYTES
@@ -169,7 +171,9 @@ class Snapshotting:
     def take(self, replays: SharedReplays) -> None:
         def written(saved: Saved) -> None:
             now_s = self._shell.now_s()
-            self._not_before_s = now_s + saved.took_s / _CPU_SHARE + (_RETRY_S if saved.step is None else 0.0)
+            retry_s = min(2 * self._retry_s or _RETRY_S, _LONGEST_RETRY_S)
+            self._retry_s = retry_s if saved.step is None else 0.0
+            self._not_before_s = now_s + saved.took_s / _CPU_SHARE + self._retry_s
             if saved.step is not None and self._is_worthwhile(replays):
                 self._state, self._written = State.UNSAVED, _Written(saved.step, self.cost.stepped_s, now_s)
             else:

@@ -1,6 +1,6 @@
 """What a worker owes its agent. How long it takes shows the host's load, and never answering shows a hang."""
 
-from convoy.host.base.worker_messages import Broke, FromWorker, Initialised, ToWorker, WarningText
+from convoy.host.base.worker_messages import Broke, FromWorker, Housed, Initialised, ToWorker, WarningText
 from convoy.host.load.host_load import Meter
 from convoy.wire.messages.stepping import Attach, Exchange, Guess, Inputs, Kept, Outputs
 
@@ -36,7 +36,7 @@ class PendingReplies:
         if (
             not cpu_s
             and messages
-            and all(type(each) in (Initialised, Kept, WarningText) for each in messages)
+            and all(type(each) in (Housed, Initialised, Kept, WarningText) for each in messages)
         ):
             return  # nobody asked for those
         if cpu_s and self._since_s is not None:

@@ -138,6 +138,9 @@ class Process(asyncio.Protocol):
     def progress(self) -> progress.Progress:
         return progress.Progress(-1, 0, 0) if self.progress_fd is None else progress.read(self.progress_fd)
 
+    def memory_bytes(self, own_bytes: dict[int, int]) -> int:
+        return sum(max(progress.private_bytes(pid) - own, 0) for pid, own in own_bytes.items())
+
     def cpu_shares(self) -> list[float]:
         if self.progress_fd is not None and self._units > 1:
             self._cpu_shares = progress.cpu_shares(self.progress_fd, self._units)

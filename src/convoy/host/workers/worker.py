@@ -34,6 +34,7 @@ from convoy.host.base.worker_messages import (
     Broke,
     Create,
     FromWorker,
+    Housed,
     Initialised,
     Opened,
     Reader,
@@ -46,7 +47,7 @@ from convoy.host.workers.stepper import Stepper
 from convoy.scenario.resolve import dates
 from convoy.scenario.semantics.initialisation import Care
 from convoy.text import printable
-from convoy.wire.messages.stepping import Kept, Outputs, Reading
+from convoy.wire.messages.stepping import Attached, Kept, Outputs, Reading
 
 _DECODER = msgspec.msgpack.Decoder(ToWorker)
 _READ_BYTES = 64 << 10
@@ -171,6 +172,8 @@ def _serve(
         def answer(reply: FromWorker) -> None:
             if isinstance(reply, Initialised | Outputs | Reading | Saved | Kept | Broke):
                 full_disks.check()
+            if isinstance(reply, Initialised | Attached):  # a restore makes new runners
+                outbox.extend(frame(Housed(processes.housing())))
             outbox.extend(frame(reply))
 
         return Stepper(

@@ -68,7 +68,7 @@ class Dialogue:
             raise ValueError(f"{reading.copy} sent a reading of {len(reading.row)} bytes")
         if not self.is_repeating:
             self.answers.append(fingerprint(reading.row))
-            self.latest, self.warned = reading, reading.warned or self.warned
+            self.latest, self.warned = reading, tuple(sorted({*reading.warned, *self.warned}))
         self.heard += 1
         return self.answers[self.heard - 1] == fingerprint(reading.row)
 

@@ -18,6 +18,9 @@ STEPS = 1_000_000_000
 SAVES = 100  # moments at which a run's state is kept
 ROW_CELLS = 65_536  # of the saved row, and of all the groups' input rows together
 HISTORY_CELLS = 32 << 20  # the most rows that a connection reaches back, times the width of a row
+# These two are also in fmi/native/call.h.
+GROUP_CELLS = 1 << 24  # of all a group's outputs, kept or not, and of its connected inputs
+GROUP_HISTORY_CELLS = 1 << 26  # that the connections inside a group hold back together
 TABLES = 100
 BUS_FRAMES = 50_000_000  # in one group of an MDF file
 BUSES = 256  # in one group of an MDF file

@@ -6,8 +6,11 @@ from msgspec import DecodeError, Meta, msgpack
 
 from convoy.scenario.model import limits
 
+HIDDEN = limits.UNITS
+"""Added to a unit's place, it stands for the steps, or the start, of which its host keeps that to itself."""
+
 # By a unit's place in its group: a bit for each step of a block, from the lowest of the first byte on.
-_Bits = dict[Annotated[int, Meta(ge=0, lt=limits.UNITS)], bytes]
+_Bits = dict[Annotated[int, Meta(ge=0, lt=HIDDEN + limits.UNITS)], bytes]
 Warned = bytes  # those, encoded, so that a message which waits takes no more room than it had on the wire
 
 
@@ -21,7 +24,7 @@ def unpack(warned: Warned, unit_count: int) -> dict[int, int]:
         bits = msgpack.decode(warned, type=_Bits)
     except DecodeError as error:
         raise ValueError(f"a block's warnings make no sense: {error}") from None
-    if max(bits, default=0) >= unit_count:
+    if any(unit % HIDDEN >= unit_count for unit in bits):
         raise ValueError("a block has warnings of a unit that its group lacks")
     return {unit: int.from_bytes(own, "little") for unit, own in bits.items()}
 

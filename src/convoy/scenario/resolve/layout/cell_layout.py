@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from convoy.scenario.model import elements, limits, sized_variables
+from convoy.scenario.model import elements, group_size, limits, sized_variables
 from convoy.scenario.model.definition import Unit, numbered
 from convoy.scenario.model.interface import FLOATS, Interface, Value, Variable
 from convoy.scenario.model.plan import (
@@ -136,6 +136,7 @@ class Layout:
                 solver=solver, locals=stated.locals,
             )  # fmt: skip
             units.append(unit)
+        group_size.require_fit(units, [member.interface for member in members])
         sources = inputs.sources
         # With other parameters than the probe's, a model may yet have scouts. So its run still tries.
         problems = {each.name: why for each in members if (why := each.interface.scouts_problem)}
