@@ -15,7 +15,7 @@ from msgspec import Struct, msgpack
 
 from convoy.capabilities import Software
 
-PROTOCOL = 10  # parties with different numbers refuse each other; within one, see `convoy.capabilities`
+PROTOCOL = 11  # parties with different numbers refuse each other; within one, see `convoy.capabilities`
 PROTOCOL_HEADER = "Convoy-Protocol"
 PATH = "/link?"
 NONCE_BYTES = 16
