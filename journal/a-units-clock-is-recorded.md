@@ -9,7 +9,7 @@ So a pause, a crash, a policy edit or a takeover changed the clock. Two new copi
 
 - A group's first copy reports which clock each unit got. The master saves that with the places, and every later `Start` names it. `host/unit_clocks.py` gives those clocks, or refuses the copy.
 - Only an unwatched runner that began at step 0 shows that a model is open. A restored one is replaced by a replay, and a watched one by an unwatched one.
-- That verdict is for one unit (bug 5370), and is saved too. In a run with stops, or after a known failure, it waits, as a failure does, until all earlier rows are saved. A run that has saved no step only computes them, and takes them back if no stop or failure comes (bug 5368).
+- That verdict is for one unit (bug 5370), and is saved too. [When it counts](when-an-opening-counts.md) has a page of its own.
 
 | Choice | Taken | Not taken |
 | --- | --- | --- |
@@ -19,7 +19,6 @@ So a pause, a crash, a policy edit or a takeover changed the clock. Two new copi
 | A date that a host no longer believes | It refuses the copy. | Going on until the model reads a clock. That is one more path, for runs that are 60 days old. |
 | A segfault in a watched runner | One more try, unwatched. | Counting it as a crash at once. It may be the watch's own trap on `cpuid`, met while the model blocks the signal. |
 | The step that a replay must pass before a restored copy leads again | In memory. A new master repeats one try. | In the log. It decides no row. |
-| Turning open in a run with no stop | It counts at once, though another unit may yet fail in an earlier step (bug 5369). | Waiting there too. We tried: sound runs failed (bug 5582), and openings took turns (bug 5583). |
 | A model that repeats itself on both clocks, with other rows | Refused until its owner chooses. | Giving it the host's clock. A timer that relies on simulated time looks the same to a probe as a watchdog that must not trip. |
 
 A first version made all of a group's units open when a unit that was already open was named again. But the second copy, still in its runner, names the same unit. The master now asks what that copy was told.

@@ -226,10 +226,10 @@ def test_rare_reviews_do_not_pass_for_breaks_in_the_forecast(monkeypatch):  # bu
 def test_a_calm_run_does_not_wait_for_its_review_to_notice_a_lost_host(monkeypatch, role):
     world, log = calm_in_a_large_batch(monkeypatch, 1500)
     run = world.masters._runs[log.job.id]
-    world.until(lambda: run._review_s > world.now_s + 4)
+    world.until(lambda: run.reviews._review_s > world.now_s + 4)
     world.hosts[getattr(run.roster.slots[0], role).host.name].kill()
     world.run(2)
-    assert run._troubled_s > world.now_s - 0.5
+    assert run.reviews._troubled_s > world.now_s - 0.5
     world.until(lambda: log.status().state == "finished")
     assert log.rows() == toys.lockstep(toys.ring(SUPPLIERS, 1500))
 

@@ -4,6 +4,7 @@ Outside a runner these toys have their host's clock, and go wrong near the end. 
 """
 
 import errno
+import random
 from collections import defaultdict
 
 import pytest
@@ -15,12 +16,15 @@ from support.stepping import Host, Worker, World
 from convoy.fmi.runner.calls import Uncontained, Unwatchable
 from convoy.fmi.sandbox import trouble
 from convoy.host.owner.config import Policy
+from convoy.master.runlog import saved_places
 from convoy.scenario.model.definition import Unit, Wire
 from convoy.scenario.model.rules import Check
 from convoy.scenario.resolve import dates
+from convoy.wire.formats.records import Kind
 
 SUPPLIERS = ["ash", "birch"]
 WARM, DEED, WRONG, STEPS = 400, 620, 660, 700
+WRONG_EARLY = 100
 RING = toys.ring(SUPPLIERS, STEPS)
 CHAIN = replace(RING, connections=RING.connections[1:])
 APART = replace(RING, connections=())
@@ -233,12 +237,7 @@ def never_stopping(shape):
     return replace(shape, stops={"never": Check(signal="u1.switch", max=2)})
 
 
-WITH_A_STOP = pytest.mark.xfail(strict=True, reason="bug 5585: a run with stops defers its openings")
-
-
-@pytest.mark.parametrize(
-    "shape", [CHAIN, pytest.param(never_stopping(CHAIN), marks=WITH_A_STOP)], ids=["plain", "stop"]
-)
+@pytest.mark.parametrize("shape", [CHAIN, never_stopping(CHAIN)], ids=["plain", "stop"])
 def test_a_slow_reader_saves_no_row_on_a_clock_that_is_lost(monkeypatch, shape):  # bug 5582
     night = Night(monkeypatch, opens, CHAIN, wrong_step=120)
     night.policy()
@@ -250,9 +249,7 @@ def test_a_slow_reader_saves_no_row_on_a_clock_that_is_lost(monkeypatch, shape):
     assert night.end() == ("finished", on_the_hosts_clock)
 
 
-@pytest.mark.parametrize(
-    "shape", [APART, pytest.param(never_stopping(APART), marks=WITH_A_STOP)], ids=["plain", "stop"]
-)
+@pytest.mark.parametrize("shape", [APART, never_stopping(APART)], ids=["plain", "stop"])
 def test_an_opening_begins_no_other_group_again(monkeypatch, shape):  # bug 5583
     started = []
 
@@ -271,7 +268,6 @@ def failing_at(step, shape):
     return replace(shape, units=units)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 5584: an opening is counted before its step has been attempted")
 def test_turning_open_in_the_step_of_a_slow_units_failure_does_not_count(monkeypatch):
     night = Night(monkeypatch, opens, never_stopping(failing_at(50, APART)), deed_step=50, wrong_step=1)
     night.slow_down(monkeypatch, "u0")
@@ -286,20 +282,51 @@ def test_turning_open_after_a_known_failure_does_not_count(monkeypatch, later):
     assert not night.times_s
 
 
-RUNS_AHEAD = pytest.mark.xfail(strict=True, reason="bug 5369: an opening waits for no unknown failure")
-
-
-@pytest.mark.parametrize(
-    "shape",
-    [RING, never_stopping(CHAIN), pytest.param(CHAIN, marks=RUNS_AHEAD)],
-    ids=["loop", "stop", "chain"],
-)
+@pytest.mark.parametrize("shape", [RING, never_stopping(CHAIN), CHAIN], ids=["loop", "stop", "chain"])
 @pytest.mark.parametrize("seats", [None, 1])
 @pytest.mark.parametrize("later", [1, 20])
 def test_turning_open_after_a_failure_does_not_count(monkeypatch, shape, seats, later):
     scenario = failing_at(150, shape)
     night = Night(monkeypatch, opens, scenario, deed_step=150 + later, wrong_step=1, seats=seats)
     assert night.end() == ("failed", toys.lockstep(shape)[:150])
+
+
+def rows_outside_a_runner(monkeypatch, scenario):
+    night = Night(monkeypatch, nothing, scenario, wrong_step=WRONG_EARLY)
+    night.policy()
+    rows = night.end()[1]
+    monkeypatch.setattr(toys.ToyGroup, "advance", ADVANCE)
+    return rows
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_only_the_order_of_steps_decides_the_clock(monkeypatch, seed):  # bugs 5369, 5584 and 5585
+    dice = random.Random(seed)
+    shape, opening_step = dice.choice([CHAIN, APART]), dice.choice([150, 300])
+    failing_step = dice.choice([0, 0, opening_step + dice.choice([-20, -1, 0, 1, 20])])
+    # In the chain, u1 takes each step before the unit that fails.
+    counts = not failing_step or opening_step < failing_step + (shape is CHAIN)
+    rows = rows_outside_a_runner(monkeypatch, shape) if counts else toys.lockstep(shape)
+    scenario = failing_at(failing_step, shape) if failing_step else shape
+    scenario = never_stopping(scenario) if dice.random() < 0.5 else scenario
+    night = Night(monkeypatch, opens, scenario, opening_step, WRONG_EARLY, seats=dice.choice([None, 1]))
+    night.slow_down(monkeypatch, "u0")
+    night.world.until(lambda: night.log.last(Kind.END) or saved_places(night.log).held_step)
+    for _ in range(dice.randrange(4)):
+        night.world.run(dice.expovariate(1 / 12))
+        dice.choice([night.restarts, night.worker, night.takeover, night.takeover])()
+    assert night.end() == ("failed" if failing_step else "finished", rows[: failing_step or None])
+    assert "gave other rows" not in " ".join(night.log.status().notes)
+
+
+def test_a_run_that_is_cancelled_short_of_an_opening_has_its_rows_on_the_runs_clock(monkeypatch):
+    night = Night(monkeypatch, opens, CHAIN, wrong_step=1)
+    night.slow_down(monkeypatch, "u0")
+    night.world.until(lambda: night.log.status().computed_step >= 200)
+    assert "turns open at step 620" in night.log.status().notes[0]
+    night.world.masters.cancel(night.log.job.id, night.world.now_s)
+    state, rows = night.end()
+    assert (state, rows) == ("cancelled", toys.lockstep(CHAIN)[: max(len(rows), 200)])
 
 
 @pytest.mark.parametrize("shape", [RING, CHAIN], ids=["loop", "chain"])

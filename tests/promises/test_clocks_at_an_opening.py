@@ -16,7 +16,6 @@ def opening_at(step):
     return "m", f"parameters.gain = {step}"
 
 
-@pytest.mark.xfail(strict=False, reason="bug 5369: an opening waits for no unknown failure")
 def test_an_opening_after_another_units_failure_changes_no_row(lab):
     lab.fmu("m", [Y, GAIN], step=HOURS, **TIMED)
     lab.fmu("frail", [U, Y], supplier="t", step="if (m->s.k == 300) return 3;")

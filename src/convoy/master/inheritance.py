@@ -9,23 +9,10 @@ from collections.abc import Container, Iterator
 
 from msgspec.structs import replace
 
-from convoy.master.copies.copy import Copy
-from convoy.master.copies.mishaps import Mishap
-from convoy.master.copies.table import Event, Role
 from convoy.master.runlog import Inherited
 from convoy.scenario.model.plan import Plan
 from convoy.text import listed
 from convoy.wire.messages.status import KeptState
-
-
-def disputes(inherited: Inherited, copy: Copy, mishap: Mishap) -> bool:
-    """Whether a model has not given an inherited row, which nothing else speaks for."""
-    is_first = max(copy.slot.marks.given.values(), default=-1) < mishap.step <= inherited.step
-    # A second instance may just lack a licence.
-    has_failed = mishap.event is Event.TROUBLE and copy.role is Role.WORKING
-    has_failed &= mishap.kind not in ("disk_full", "clock")
-    is_sound = not (copy.from_snapshot or copy.moved) and mishap.unit >= 0 and inherited.step > 0
-    return is_first and is_sound and (has_failed or mishap.event is Event.DIFFERED)
 
 
 def warners(inherited: Inherited | None, saved_step: int, stored_step: int) -> list[int]:

@@ -113,7 +113,7 @@ class Masters:
         for run in list(self._runs.values())[self._ticks % shifts :: shifts]:
             if not run.is_lent:
                 self._guard(run.job.id, run.tick)
-            elif run.needs_tick and run not in self._put_off:
+            elif run.reviews.needs_tick and run not in self._put_off:
                 self._put_off.add(run)
                 self.put_off(run)
 

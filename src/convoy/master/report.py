@@ -226,6 +226,8 @@ class Report:
                 yield f"All its rows are saved, and are being compared with those of {quoted(original.run)}."
             else:
                 yield self._hold_up_of_repeat(slowest)
+        elif not lacking and (step := self._record.held_step):
+            yield f"A unit turns open at step {step:,}, and no row is saved until then: {self._hold_up()}."
         elif not lacking and (still_s := self._still_s()) >= _STANDSTILL_S:
             yield f"It has saved nothing for {still_s:.0f} s: {self._hold_up()}."
         elif not lacking and (alone := [slot for slot in self._slots if slot.is_alone]):

@@ -2,7 +2,6 @@
 
 from functools import partial
 from itertools import chain
-from math import inf
 
 import msgspec
 from msgspec.structs import replace
@@ -13,6 +12,7 @@ from convoy.master.copies.blame import Blame, Deadlocked, Outvoted
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.feeder import Differs, Feeder, RowsWanted
+from convoy.master.copies.openings import Openings
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.seconds import Seconds
 from convoy.master.copies.supervisor import CopySupervisor
@@ -24,8 +24,8 @@ from convoy.master.forecast import Forecast
 from convoy.master.leadership import Leadership
 from convoy.master.lockstep import Lockstep
 from convoy.master.opening import Opening
-from convoy.master.placement.host import SHORT_LAG_S
 from convoy.master.report import Report
+from convoy.master.reviews import Reviews
 from convoy.master.runlog import (
     ExchangeRecord,
     Unreadable,
@@ -61,8 +61,6 @@ from convoy.wire.messages.stepping import (
 
 _IDLE_S = 8.0  # a run that has saved nothing for so long, and lacks a host, is in no passing recovery
 _SEATS_KEPT_S = {False: seat_times.STALLED_AT_START_S, True: seat_times.STALLED_S}  # by whether it has begun
-_CONFIRM_S = 0.5  # after a review, second copies have usually answered it
-_TROUBLED_GAP_S = 1.0
 _DISAGREED = "a scout once disagreed with its real unit, so the loop was rebuilt and goes on without"
 
 
@@ -121,14 +119,8 @@ class Run:
         self._end_index: int | None = None
         self._has_early_blocks = False  # see `Feeder.puts_aside`
         self._is_cancelled = False  # and waits only for the second computation of its drafts
-        self._review_s = 0.0  # when its copies, and its loops in lockstep, are next looked at
-        self._gap_s = 0.0  # from the last time until then
-        self._confirm_s = inf  # when its second copies will have answered the last review
-        self._calm_upsets = -1  # `Hosts.upsets` at its last tick, if that had nothing to do
-        self._troubled_s = around.clock.now_s  # when one of them last did not simply step
-        self._in_nobodys_way_s = (
-            around.clock.now_s
-        )  # when it last was not stalled on seats that others wait for
+        self.reviews = Reviews(slots, job.batch_runs, around)
+        self._in_nobodys_way_s = around.clock.now_s  # when it last was not stalled on awaited seats
         self.speaker: str | None = None  # the host whose earlier message it is taking just now
         self._retired = solvers.why_retired(u.solver for group in job.plan.groups for u in group.spec.units)
         self.has_begun = False  # its row 0 is settled
@@ -237,9 +229,10 @@ class Run:
         self._supervisor = supervisor = CopySupervisor(
             exact, roster, feeder, around, exchange, self._record, differences, seconds
         )
+        self._openings = Openings(exact, roster, supervisor, self._record)
         self._blame = Blame(
-            exact, roster, supervisor, differences, seconds, around.clock, partial(self.end, "failed"),
-            lambda: self._saver.written_step, self.job, self._record.inherited,
+            exact, roster, supervisor, differences, seconds, self._openings, around.clock,
+            partial(self.end, "failed"), lambda: self._saver.written_step, self.job, self._record,
         )  # fmt: skip
         now_unix_s = around.clock.unix_s
         started_at = (self._record.started_at or now_unix_s) + self._record.paused_s(now_unix_s)
@@ -267,42 +260,20 @@ class Run:
             self.opening.tick()
             self._follow(self.opening)
             return
-        clock = self._around.clock
-        if is_troubled := not self._supervisor.is_untroubled:
-            self._troubled_s = clock.now_s
-        # Reviews at every tick for all that start or move a copy would keep a busy broker so.
-        can_wait = is_troubled and self.is_lent and clock.lag_s >= SHORT_LAG_S and self._supervisor.steps_on
-        if can_wait:
-            self._review_s = min(self._review_s, clock.now_s + _TROUBLED_GAP_S)
-        reviews, self._calm_upsets = clock.now_s >= self._review_s or (is_troubled and not can_wait), -1
+        reviews = self.reviews.begin_tick(self._supervisor, self.is_lent)
         if reviews or not self.is_lent:
             self._catch_up()
             if self._end_index is None and not self.opening:
                 self._tend(reviews)
                 self._lend()
             if reviews or self.is_lent:
-                is_open = any(slot.working and slot.working.apart_s for slot in self.roster.slots)
-                is_pure = not any(slot.is_impure for slot in self.roster.slots)
-                calm_s = (clock.now_s - self._troubled_s) * is_pure
-                has_readers = any(stage.readers for stage in self.exact.stages)
-                self._gap_s = clock.review_gap_s(
-                    self.is_lent, calm_s, is_open, self.job.batch_runs, has_readers
-                )
-                self._review_s = clock.now_s + self._gap_s
-                self._confirm_s = clock.now_s + _CONFIRM_S if self._gap_s > 2 * _CONFIRM_S else inf
+                self.reviews.plan_next(self.is_lent)
                 for loop in self._dataflow.loops.values():
-                    loop.real_steps.calm_gap_s = clock.calm_gap_s(calm_s, self.job.batch_runs)
-        elif clock.now_s >= self._confirm_s:
+                    loop.real_steps.calm_gap_s = self.reviews.calm_gap_s
+        elif self.reviews.is_confirmation_due:
             self._confirm()
-        elif not is_troubled:
-            self._calm_upsets = self._around.hosts.upsets
-
-    @property
-    def needs_tick(self) -> bool:
-        """While it `is_lent`."""
-        around = self._around
-        is_due = around.clock.now_s >= min(self._review_s, self._confirm_s)
-        return is_due or self._calm_upsets != around.hosts.upsets
+        else:
+            self.reviews.note_idle_tick()
 
     def _confirm(self) -> None:
         """Saves the rows that second copies have given since the review. That needs no recall."""
@@ -310,9 +281,7 @@ class Run:
             self.speaker = copy.host.name
             self._hear(copy, outputs, came_s)
         self.speaker = None
-        streams = [slot.second.stream for slot in self.roster.slots if slot.second]
-        is_owed = any(stream.done < stream.sent for stream in streams)
-        self._confirm_s = self._around.clock.now_s + _CONFIRM_S if is_owed else inf
+        self.reviews.note_confirmed()
         try:
             if not self.opening:
                 self._write(self._saver.due)
@@ -332,7 +301,7 @@ class Run:
             return
         self._paused = any(not self._around.hosts.reachable(slot.marks.group.supplier) for slot in lacking)
         if not lacking:
-            self._forecast.tick(self._gap_s)
+            self._forecast.tick(self.reviews.gap_s)
         if self._has_early_blocks:
             for stage in self.exact.stages:
                 self._take_early_blocks(stage)
@@ -388,7 +357,7 @@ class Run:
 
     def renew_circuits(self) -> None:
         """Hears what its lent loops have done, and lends them again."""
-        self._calm_upsets = -1
+        self.reviews.note_news()
         self._catch_up()
         self._lend()
 
@@ -470,6 +439,7 @@ class Run:
         record.attempt += 1  # whoever builds the run anew counts no vote for a row that is not stored
         if (inherited := record.inherited) and inherited.step > written_step:
             inherited.step, inherited.why = max(written_step, 0), inherited.why or "rows were taken back"
+        record.unvoted_steps = {}
         if written_step < 0:  # row 0 may be the wrong one
             record.first_attempt, record.tallies, record.started_at = record.attempt, {}, None
         self._saver.write_places(record)
@@ -611,26 +581,26 @@ class Run:
             return
         if not has_reviewed:
             self._seconds.review_lone_hosts()
+        is_held = not self._is_cancelled and self._openings.holds_rows()
         self._write_places()
         if self._paused:
             return
-        try:
-            if not self._is_cancelled and self._blame.withholds_rows():
-                return
-        except Outvoted:
-            self._take_back()
         lacks_second = any(slot.is_alone for slot in self.roster.slots)
-        self._saver.write_rows(due, self._feeder.ceiling, lacks_second)
+        self._saver.write_rows(due, self._feeder.ceiling, lacks_second, is_held)
         self.roster.input_sums.write(self._saver.logged_step)
         self.roster.keeps.write(self._saver.logged_step)
         if self._is_cancelled:
             if self._saver.written_step >= self.exact.end_step:
                 self.end("cancelled")
             return
-        outcome = self.exact.outcome(self._saver.written_step)
+        outcome = self.exact.outcome(self.exact.stored_step if is_held else self._saver.written_step)
         if isinstance(outcome, Failure):
-            if not self._blame.doubts(outcome):
-                self.end("failed", outcome.sentence)
+            if outcome.is_opening:
+                self._openings.count(outcome)
+            elif not self._blame.doubts(outcome):
+                self._openings.release_rows()
+                if not is_held:
+                    self.end("failed", outcome.sentence)
         elif outcome and (comparison := self._log.comparison):
             if comparison.fails:
                 self.end("failed", comparison.sentence)
@@ -642,7 +612,8 @@ class Run:
         self._catch_up()
         if self._is_cancelled or self._end_index is not None:
             return
-        if self.opening or not any(slot.is_alone for slot in self.roster.slots):
+        is_alone = any(slot.is_alone for slot in self.roster.slots)
+        if self.opening or not (is_alone or self._record.held_step):
             self.end("cancelled")
             return
         self._is_cancelled = self._report.is_cancelled = True

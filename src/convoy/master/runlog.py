@@ -156,6 +156,10 @@ class PlacesRecord(Struct):
     inherited: Inherited | None = None
     clocks: dict[int, dict[str, bool]] = {}  # by group: see `Slot.clocks`
     confirmed_step: int | None = None  # as in `RunStatus`. It holds unless the run finishes
+    held_step: int = 0  # a unit may turn open there, so no row is saved until the run has passed it, or ends
+    unvoted_steps: dict[
+        int, int
+    ] = {}  # by group: its rows up to here were first given on a clock that it lost
 
     def withholds_after(self, saved_step: int) -> int | None:
         return (

@@ -79,15 +79,15 @@ class Saver:
         self.warnings.write_found(self.logged_step)
         return self._log.append(Kind.PLACES, 0, msgspec.msgpack.encode(record))
 
-    def write_rows(self, due: bool, ceiling: int, lacks_second: bool) -> None:
+    def write_rows(self, due: bool, ceiling: int, lacks_second: bool, is_held: bool) -> None:
         """Append the rows that fill a record, or all of them if that is due or they are the last.
 
-        No group is fed past the `ceiling` until more rows are stored.
+        No group is fed past the `ceiling` until more rows are stored. While it `is_held`, all are drafts.
         """
         exact, ready = self._exact, self._exact.storable_step()
         if due:
             self.warnings.write_found(self.logged_step)
-        agreed = min(ready, exact.agreed_step)
+        agreed = self.written_step if is_held else min(ready, exact.agreed_step)
         least = 1 if due or agreed == exact.end_step else self.record_steps
         while agreed - self.written_step >= least and (data := self._pack(self.written_step + 1, agreed)):
             self.written_step, self._written_s = blocks.steps(data)[-1], self._clock.now_s
@@ -101,7 +101,7 @@ class Saver:
             patience_s = _CRAMPED_DRAFT_AFTER_S if ceiling <= ready < exact.end_step else _DRAFT_AFTER_S
             is_full = ready >= min(self.logged_step + self.record_steps, exact.end_step)
             is_due = is_full or self._clock.now_s - self._drafted_s >= self._clock.save_gap_s
-            if (lacks_second and is_due) or self._clock.now_s - self._waiting[1] >= patience_s:
+            if ((lacks_second or is_held) and is_due) or self._clock.now_s - self._waiting[1] >= patience_s:
                 self.write_drafts()
 
     def _pack(self, first_step: int, last_step: int) -> bytes | None:

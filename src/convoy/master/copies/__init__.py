@@ -15,5 +15,6 @@ host confirm itself: the two must have taken no step on the same one, which thei
     seconds      Starts, feeds and replaces second copies.
     pairing      Says which of them could confirm the working copy, and `voters` which hosts can be asked.
     mishaps      Turns a copy's bad news into an event, `table` turns that into an action, and `blame` acts.
+    openings     Decides whether a unit turns open, and holds the rows back until then.
     differences  The vote that follows when a copy gives another row.
 """

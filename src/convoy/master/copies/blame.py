@@ -3,23 +3,22 @@
 from collections import Counter
 from collections.abc import Callable
 
-from convoy.master import inheritance
-from convoy.master.copies import failure, losses
+from convoy.master.copies import failure, losses, mishaps
 from convoy.master.copies.copy import Copy, Slot, Suspicion
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.mishaps import Mishap
+from convoy.master.copies.openings import Openings
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.seconds import Seconds, is_ahead
 from convoy.master.copies.supervisor import CopySupervisor
 from convoy.master.copies.table import ACTIONS, Action, Event, Role
 from convoy.master.exact.marks import Stage
 from convoy.master.exact.run import ExactRun, Failure, Inconsistent
-from convoy.master.runlog import Difference, Inherited
+from convoy.master.runlog import Difference, PlacesRecord
 from convoy.master.surroundings import Clock
 from convoy.wire.formats.records import Job
 
 _MOST_REWINDS = 3
-_WITHHELD_S = 10.0  # then rows are saved after all, as the run may need that to get further
 # What a model may report for a trouble of its host's, such as a full disk or a flipped bit.
 _PASSING = ("error", "discard", "nan", "terminate", "undefined", "inaccurate", "chatter", "too_large")
 
@@ -37,10 +36,11 @@ class Blame:
 
     def __init__(
         self, exact: ExactRun, roster: Roster, supervisor: CopySupervisor, differences: Differences,
-        seconds: Seconds, clock: Clock, fail_now: Callable[[str], None], written_step: Callable[[], int],
-        job: Job, inherited: Inherited | None,
+        seconds: Seconds, openings: Openings, clock: Clock, fail_now: Callable[[str], None],
+        written_step: Callable[[], int], job: Job, record: PlacesRecord,
     ) -> None:  # fmt: skip
-        self._inherited = inherited
+        self._record = record
+        self._openings = openings
         self._differences = differences
         self._exact = exact
         self._roster = roster
@@ -52,8 +52,6 @@ class Blame:
         self._other_cause = failure.other_cause(job)
         self._reports: dict[Failure, Mishap] = {}  # the failures that another copy has yet to confirm
         self._elders: dict[tuple[Slot, int], set[str]] = {}  # the other copies at a step's first failure
-        self._openings: dict[Failure, tuple[Copy, int]] = {}  # and the unit; the run may end before them
-        self._opened_s = 0.0  # when the last of those came
         self._rewinds: Counter[Stage] = Counter()
         for each in differences.condemning():
             self._condemn(each)
@@ -90,10 +88,8 @@ class Blame:
         """Raises Inconsistent, Outvoted or Deadlocked if the run must act as a whole."""
         supervisor, slot = self._supervisor, copy.slot
         slot.history.last_reference, slot.history.last_kind = mishap.reference, mishap.kind
-        if self._inherited and inheritance.disputes(self._inherited, copy, mishap):
-            unit = slot.marks.units[failure.culprit(slot.marks, mishap)]
-            self._inherited.why = f"{unit} did not give the same at step {mishap.step:,}"
-            raise Outvoted
+        if mishaps.disputes(copy, mishap):
+            self._give_up_unvoted_rows(slot, mishap)
         is_witness = self._note_witness(copy, mishap)
         if mishap.event is Event.TROUBLE and slot.history.suspicion:
             slot.history.suspicion.excused = True
@@ -116,7 +112,7 @@ class Blame:
             case Action.FROM_0:
                 self._replay_past(copy, mishap.step)
             case Action.OPEN:
-                self._open(copy, mishap)
+                self._openings.note(copy, mishap)
             case Action.VOTE | Action.REWIND if copy.moved:
                 self._seconds.note_unlike(copy)
             case Action.VOTE:
@@ -137,42 +133,15 @@ class Blame:
             slot.history.barrier_step = max(step, slot.marks.real)
             self._supervisor.drop(copy)
 
-    def _open(self, copy: Copy, mishap: Mishap) -> None:
-        """If a stop or a known failure may make it moot, the run first ends before that step."""
-        slot, plan = copy.slot, self._exact.plan
-        may_be_moot = plan.endings or (self._exact.failure() and self._exact.end_step < mishap.step)
-        if may_be_moot and copy.role is Role.WORKING and slot.marks.real < mishap.step <= plan.steps:
-            self._exact.fail(opening := Failure(mishap.step, slot.marks.index, ""))
-            self._openings[opening], self._opened_s = (copy, mishap.unit), self._clock.now_s
-        else:
-            slot.note_open(copy, mishap.unit)
-        self._supervisor.drop(copy)
-
-    def withholds_rows(self) -> bool:
-        """A run that has saved no step saves none on a clock that a unit may be about to lose.
-
-        Raises Outvoted once it has lost it, as no stop or failure has come first. But drafts may be
-        hours of work, so those are taken back only if a replay on the new clock contradicts them.
-        """
-        if not self._openings or self._written_step() > 0:
-            return False
-        exact = self._exact
-        ready_step, ending = exact.storable_step(), exact.failure()
-        if ending is None or ending not in self._openings:
-            return False
-        if ready_step < exact.end_step:
-            return self._clock.now_s - self._opened_s < _WITHHELD_S
-        if exact.stored_step > 0:
-            self._replay_open(ending)
-            return True
-        self._roster.slots[ending.group].note_open(*self._openings[ending])
-        raise Outvoted
-
-    def _replay_open(self, opening: Failure) -> None:
-        slot = self._roster.slots[opening.group]
-        slot.note_open(*self._openings.pop(opening))
-        self._exact.retract(opening)
-        self._supervisor.replay(slot, witnesses=lambda copy: False)
+    def _give_up_unvoted_rows(self, slot: Slot, mishap: Mishap) -> None:
+        """Raises Outvoted if that row is an earlier run's, or is unsaved and on a clock that was lost."""
+        inherited = self._record.inherited
+        if inherited and inherited.step > 0 and mishap.step <= inherited.step:
+            unit = slot.marks.units[failure.culprit(slot.marks, mishap)]
+            inherited.why = f"{unit} did not give the same at step {mishap.step:,}"
+            raise Outvoted
+        if self._written_step() < mishap.step <= self._record.unvoted_steps.get(slot.marks.index, -1):
+            raise Outvoted
 
     def _doubt_snapshot(self, copy: Copy, mishap: Mishap) -> None:
         slot, history = copy.slot, copy.slot.history
@@ -248,9 +217,6 @@ class Blame:
     def doubts(self, outcome: Failure) -> bool:
         """Has another copy try the step, unless one has. Only now, as a stop might have made it moot."""
         mishap, slot = self._reports.pop(outcome, None), self._roster.slots[outcome.group]
-        if outcome in self._openings:
-            self._replay_open(outcome)
-            return True
         if mishap is None or losses.strike(slot, mishap, mishap.step):
             return False
         self._exact.retract(outcome)

@@ -58,6 +58,16 @@ def of_difference(copy: Copy, step: int, unit: int, row: bytes, in_warning: bool
     return Mishap(event, "warns" if in_warning else "differs", unit, step, row=row)
 
 
+def disputes(copy: Copy, mishap: Mishap) -> bool:
+    """Whether a model has not given a row of its group's for which no copy has a vote."""
+    is_first = max(copy.slot.marks.given.values(), default=-1) < mishap.step
+    # A second instance may just lack a licence.
+    has_failed = mishap.event is Event.TROUBLE and copy.role is Role.WORKING
+    has_failed &= mishap.kind not in ("disk_full", "clock")
+    is_sound = not (copy.from_snapshot or copy.moved) and mishap.unit >= 0
+    return is_first and is_sound and (has_failed or mishap.event is Event.DIFFERED)
+
+
 def _of_loss(copy: Copy, lost: Lost) -> Event:
     if lost.cause == "saving":
         return Event.SUSPECT

@@ -135,6 +135,7 @@ class CopySupervisor:
         vouched = tally.vouched if tally.is_provisional else max(tally.vouched, self._exact.saved_step)
         self._exact.restore_votes(marks, tally.given, vouched, tally.cast)
         counted, inherited = max(tally.given.values(), default=-1), self._record.inherited
+        counted = max(counted, self._record.unvoted_steps.get(marks.index, -1))
         if tally.trail and marks.real > max(counted, inherited.step if inherited and inherited.step else -1):
             self._exact.note_given(marks, slot.working_line, (tally.trail, marks.real))
 

@@ -30,6 +30,7 @@ class Failure(NamedTuple):
     group: int
     sentence: str
     digest: int | None = None  # of the inputs that the failing step consumed
+    is_opening: bool = False  # it can give one after all, if a unit turns open
 
 
 class Inconsistent(Exception):
@@ -72,6 +73,7 @@ class ExactRun:
             marks.agreed = saved_step
         self.bands = Bands(plan, self.groups, self.sheet) if plan.coupled else None
         self._failures: dict[int, Failure] = {}
+        self._is_halted = False
         stop_history = stop_history or StopHistory(plan, stored_step)
         while not stop_history.advance(log):
             pass
@@ -160,6 +162,17 @@ class ExactRun:
         marks.given.pop(TWIN, None)
         self._count_votes(marks)
 
+    def withdraw_votes(self, marks: Marks) -> None:
+        """Its unsaved rows must be given twice anew."""
+        marks.given = {}
+        marks.votes.cut(self.saved_step)
+        self._count_votes(marks)
+
+    @property
+    def is_stopped(self) -> bool:
+        """Whether a stop ends the run, and no failure comes before it."""
+        return self.stop is not None and self.stop.step == self.end_step
+
     @property
     def is_complete(self) -> bool:
         """Whether all the rows of a run that has not failed are saved."""
@@ -171,7 +184,11 @@ class ExactRun:
         if self.stored_step < self.end_step:
             return False
         failure = self.failure()
-        return not failure or all(marks.real >= failure.step for marks in self.groups[: failure.group])
+        return not failure or (not failure.is_opening and self._is_first(failure))
+
+    def _is_first(self, failure: Failure) -> bool:
+        """Whether the groups before that one have taken its step."""
+        return all(marks.real >= failure.step for marks in self.groups[: failure.group])
 
     def check(self, marks: Marks) -> bool:
         """Check the digests whose producers' rows are exact by now. True if the stage has released more."""
@@ -224,6 +241,7 @@ class ExactRun:
     def halt(self, step: int) -> None:
         """The run is to take no later step."""
         self._last_step = min(self._last_step, step)
+        self._is_halted = True
         self.end_step = self._end()
 
     @property
@@ -253,7 +271,7 @@ class ExactRun:
 
     def failure(self) -> Failure | None:
         """The one that ends the run, as far as is known: the earliest, and of those the first group's."""
-        if not self._failures or (self.stop and self.stop.step == self.end_step):
+        if not self._failures or self.is_stopped or (self._is_halted and self.end_step == self._last_step):
             return None
         failure = min(self._failures.values())
         return failure if failure.step - 1 == self.end_step else None
@@ -282,6 +300,8 @@ class ExactRun:
             return None
         if (failure := self.failure()) is None:
             return "finished" if all(marks.repeated >= self.end_step for marks in self.groups) else None
+        if failure.is_opening:
+            return failure if self._is_first(failure) else None
         if any(marks.agreed < failure.step for marks in self.groups[: failure.group]):
             return None
         if failure.digest is not None and failure.step > self.sheet.floor_step:

@@ -1,0 +1,65 @@
+"""Decides whether a unit turns open, and so which clock all its rows are on.
+
+The run first goes on to that step as if the unit had failed there. If it ends sooner, the unit keeps the
+run's clock. Otherwise the unit replays on its host's, and no earlier copy's word for an unsaved row counts.
+Until that is known, rows go to the log only as drafts. See journal/a-units-clock-is-recorded.md.
+"""
+
+from convoy.master.copies.copy import Copy
+from convoy.master.copies.mishaps import Mishap
+from convoy.master.copies.roster import Roster
+from convoy.master.copies.supervisor import CopySupervisor
+from convoy.master.copies.table import Role
+from convoy.master.exact.run import ExactRun, Failure
+from convoy.master.runlog import PlacesRecord
+
+
+class Openings:
+    """Those of one run. A new master knows only how far rows are held, and meets each opening again."""
+
+    def __init__(
+        self, exact: ExactRun, roster: Roster, supervisor: CopySupervisor, record: PlacesRecord
+    ) -> None:
+        self._exact = exact
+        self._roster = roster
+        self._supervisor = supervisor
+        self._record = record
+        self._pending: dict[int, tuple[Copy, int]] = {}  # by group: who met it, and in which unit
+
+    def note(self, copy: Copy, mishap: Mishap) -> None:
+        """A step that the run has taken before, or never will, leaves nothing to decide."""
+        slot, record = copy.slot, self._record
+        if copy.role is Role.WORKING and slot.marks.real < mishap.step <= self._exact.plan.steps:
+            self._exact.fail(Failure(mishap.step, slot.marks.index, "", is_opening=True))
+            self._pending[slot.marks.index] = copy, mishap.unit
+            record.held_step = max(record.held_step, mishap.step)
+        else:
+            slot.note_open(copy, mishap.unit)
+        self._supervisor.drop(copy)
+
+    def holds_rows(self) -> bool:
+        """Until the run has passed the last opening, or met a stop."""
+        if self._record.held_step and (
+            self._exact.storable_step() >= self._record.held_step or self._exact.is_stopped
+        ):
+            self.release_rows()
+        return self._record.held_step > 0
+
+    def release_rows(self) -> None:
+        """No unit will lose its clock at any step that is known."""
+        if self._record.held_step:
+            self._record.held_step = 0
+            self._supervisor.note_change()
+
+    def count(self, opening: Failure) -> None:
+        """The run has reached it."""
+        slot = self._roster.slots[opening.group]
+        slot.note_open(*self._pending.pop(opening.group))
+        self._exact.retract(opening)
+        self._exact.withdraw_votes(slot.marks)
+        self._record.unvoted_steps[opening.group] = slot.marks.real
+        for copy in filter(None, (slot.successor, slot.interim, slot.second)):
+            self._roster.release(copy, spent_lines=slot.lines)
+        slot.working_line, slot.second_line = slot.new_line, slot.new_line + 1
+        self._supervisor.replay(slot, witnesses=lambda copy: False)
+        self._supervisor.note_change()
