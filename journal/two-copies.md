@@ -38,7 +38,7 @@ So the `confirmed` mark, audits and their handovers all went.
 | Where does the third copy go, with two hosts? | On the first copy's host | It would outvote the sound host whenever the faulty one errs every time. |
 | | **On the second's** | Chosen. A passing error is mended either way. A lasting one fails the run, which is right: two hosts cannot show which is wrong. |
 | What does `cancel` do with drafts? | End at once, and drop them | A run with one seat would lose every row. |
-| | **Compute them again first** | Chosen, for groups that are alone. A stall or a takeover ends it at once, so it cannot hang. |
+| | **Compute them again first** | Chosen, for groups that are alone. A [long stall](bugs/4223-cancel-dropped-drafts.md) ends it, so it cannot hang. |
 | Keep standby copies? | They began a rebuild 2.8 s before a silent host was given up | Deleted. The second copy is a better standby. A group that is alone loses those 2.8 s, and mostly had no seat for one. |
 | Keep the cohort, which read the log once for all late copies? | | Deleted: few copies are late now. |
 

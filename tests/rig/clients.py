@@ -63,6 +63,7 @@ def brief(run):
             if (value := getattr(run, key)) is not None
         }
         | ({"notes": run.notes} if run.state == "stalled" or run.master is None else {})
+        | ({"is confirming": True} if any(note.startswith("It is cancelled") for note in run.notes) else {})
         | ({"second copy": second} if second else {}),
     ]
 

@@ -158,7 +158,11 @@ class Judge:
                     self.broke("no saved row is withheld", t0, said)
                 if end and (state in ENDED or t0 > end[1]) and (state, saved) != end[2:4]:
                     self.broke("ends are final", t0, f"{said}, after {end[2:4]}")
-                if event["op"] == "cancel" and state not in ENDED | {"stalled"}:
+                if (
+                    event["op"] == "cancel"
+                    and state not in ENDED | {"stalled"}
+                    and "is confirming" not in more
+                ):
                     self.broke("cancel ends or shows stalled", t0, said)
             if end:
                 self.counts[f"runs {end[2]}"] += 1

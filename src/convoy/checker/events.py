@@ -101,6 +101,7 @@ class Run(Struct, omit_defaults=True):
     stopped_by: str | None = None
     submitted_by: str | None = None
     cancelled_by: str | None = None
+    notes: list[str] = []
 
     @property
     def has_begun(self) -> bool:

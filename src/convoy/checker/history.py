@@ -104,7 +104,7 @@ def acknowledgements_hold(record: Record) -> Iterator[str]:
             yield f"{sorted(missing)} left out by {told(status)}"
     for cancel in record.all(Cancel):
         for run in cancel.runs:
-            if run.is_under_way:
+            if run.is_under_way and not any(note.startswith("It is cancelled") for note in run.notes):
                 yield f"{run.id} is {run.state} in the answer to its cancellation, from {told(cancel)}"
 
 

@@ -16,6 +16,7 @@ from convoy.master.placement.needs import Wait
 from convoy.master.placement.seat_owners import SeatOwners
 from convoy.master.run import Run, TakenBack
 from convoy.master.runlog import RunLog, Unreadable
+from convoy.master.saved_status import has_drafts_to_confirm
 from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
@@ -272,10 +273,12 @@ class Masters:
     def _build(self, leadership: Leadership) -> None:
         if leadership.has_end or leadership.is_pausing or not leadership.is_saved:
             return
-        if leadership.cancelled or leadership.is_hopeless:
+        if leadership.is_hopeless or (leadership.cancelled and not has_drafts_to_confirm(leadership)):
             leadership.end()
         elif leadership.prefill():
             self._runs[leadership.job.id] = run = Run(leadership, self._around, self._copies, self._standings)
+            if leadership.cancelled:
+                run.cancel()
             run.tick()
             if run.opening and self.starts_runs and self._admission.lets_in(run.opening):
                 run.opening.reserve()

@@ -24,6 +24,7 @@ from convoy.wire.messages.status import UNSETTLED, RunStatus, State, UnitStatus
 
 COMPUTED_ONCE = "Its later steps were computed only once, so they are not in its results."
 ON_ONE_HOST = "one host computed some rows both times, and its supplier's others could not check them."
+_CONFIRMING = "It is cancelled, and ends once its steps have been computed a second time."
 _STANDSTILL_S = 8.0  # a run that has saved nothing for so long says what it waits for
 
 
@@ -167,6 +168,7 @@ class Report:
             result.notes += self._waits(opening, lacking)
             if result.state == "running" and result.notes and (opening or self._still_s() >= _STANDSTILL_S):
                 result.held_up = result.notes[0]
+            result.notes += [_CONFIRMING] * self.is_cancelled
         if record.inherited:
             result.notes += inheritance.notes(record.inherited, self._job.plan)
         for index in record.unfaithful_groups:
@@ -226,7 +228,7 @@ class Report:
                 yield f"All its rows are saved, and are being compared with those of {quoted(original.run)}."
             else:
                 yield self._hold_up_of_repeat(slowest)
-        elif not lacking and (step := self._record.held_step):
+        elif not (lacking or self.is_cancelled) and (step := self._record.held_step):
             yield f"A unit turns open at step {step:,}, and no row is saved until then: {self._hold_up()}."
         elif not lacking and (still_s := self._still_s()) >= _STANDSTILL_S:
             yield f"It has saved nothing for {still_s:.0f} s: {self._hold_up()}."
@@ -256,12 +258,7 @@ class Report:
         return self._around.clock.now_s - moved_s
 
     def _hold_up_of_repeat(self, slot: Slot) -> str:
-        why = (
-            "It is cancelled, and ends once its steps have been"
-            if self.is_cancelled
-            else "All its steps are taken, and are being"
-        )
-        return f"{why} computed a second time: {_state_of_second(slot)}."
+        return f"All its steps are taken, and are being computed a second time: {_state_of_second(slot)}."
 
     def _hold_up(self) -> str:
         exact = self._exact

@@ -61,6 +61,7 @@ from convoy.wire.messages.stepping import (
 
 _IDLE_S = 8.0  # a run that has saved nothing for so long, and lacks a host, is in no passing recovery
 _SEATS_KEPT_S = {False: seat_times.STALLED_AT_START_S, True: seat_times.STALLED_S}  # by whether it has begun
+_CANCELLED_STALL_S = 60.0  # for so long, a cancelled run waits for a host that could confirm its drafts
 _DISAGREED = "a scout once disagreed with its real unit, so the loop was rebuilt and goes on without"
 
 
@@ -119,6 +120,7 @@ class Run:
         self._end_index: int | None = None
         self._has_early_blocks = False  # see `Feeder.puts_aside`
         self._is_cancelled = False  # and waits only for the second computation of its drafts
+        self._unstalled_s = around.clock.now_s  # when it last lacked no host
         self.reviews = Reviews(slots, job.batch_runs, around)
         self._in_nobodys_way_s = around.clock.now_s  # when it last was not stalled on awaited seats
         self.speaker: str | None = None  # the host whose earlier message it is taking just now
@@ -259,6 +261,8 @@ class Run:
         if self.opening:
             self.opening.tick()
             self._follow(self.opening)
+            if self.has_begun and self.opening and self._is_hopeless(self.opening.lacking()):
+                self.end("cancelled")
             return
         reviews = self.reviews.begin_tick(self._supervisor, self.is_lent)
         if reviews or not self.is_lent:
@@ -296,9 +300,8 @@ class Run:
         if reviews:
             self._supervisor.tick()
         lacking = self._supervisor.lacking()
-        if lacking and self._is_cancelled:
-            self.end("cancelled")
-            return
+        if self._is_hopeless(lacking):
+            self.exact.halt(max(min(slot.marks.agreed for slot in lacking), self._saver.written_step))
         self._paused = any(not self._around.hosts.reachable(slot.marks.group.supplier) for slot in lacking)
         if not lacking:
             self._forecast.tick(self.reviews.gap_s)
@@ -323,6 +326,13 @@ class Run:
                 self._write(self._saver.due, has_reviewed=reviews)
         except Inconsistent as error:
             self._rewind(error)
+
+    def _is_hopeless(self, lacking: list[Slot]) -> bool:
+        """Call it at each tick. True if the run is cancelled, and has waited long enough for these."""
+        now_s = self._around.clock.now_s
+        if not lacking:
+            self._unstalled_s = now_s
+        return self._is_cancelled and now_s - self._unstalled_s >= _CANCELLED_STALL_S
 
     def _follow(self, opening: Opening) -> None:
         if isinstance(opening.outcome, Failure):
@@ -583,7 +593,7 @@ class Run:
             self._seconds.review_lone_hosts()
         is_held = not self._is_cancelled and self._openings.holds_rows()
         self._write_places()
-        if self._paused:
+        if self._paused and not self._is_cancelled:
             return
         lacks_second = any(slot.is_alone for slot in self.roster.slots)
         self._saver.write_rows(due, self._feeder.ceiling, lacks_second, is_held)
@@ -608,18 +618,19 @@ class Run:
                 self.end(outcome, note=comparison.sentence)
 
     def cancel(self) -> None:
-        """A group that is alone has saved nothing yet, so its steps so far are first computed again."""
+        """A run that could not save its rows as it went first has them confirmed."""
         self._catch_up()
         if self._is_cancelled or self._end_index is not None:
             return
-        is_alone = any(slot.is_alone for slot in self.roster.slots)
-        if self.opening or not (is_alone or self._record.held_step):
+        if not self.opening:
+            self._write_places()
+            if self._record.saves_only_drafts:
+                self._saver.write_drafts()
+        if self._record.saves_only_drafts and self._saver.logged_step > self._saver.written_step:
+            self._is_cancelled = self._report.is_cancelled = True
+            self.exact.halt(self._saver.logged_step)
+        else:
             self.end("cancelled")
-            return
-        self._is_cancelled = self._report.is_cancelled = True
-        self._write_places()
-        self._saver.write_drafts()
-        self.exact.halt(self._saver.logged_step)
 
     def end(self, state: State, error: str | None = None, note: str | None = None) -> None:
         if self._end_index is None:

@@ -156,10 +156,16 @@ class PlacesRecord(Struct):
     inherited: Inherited | None = None
     clocks: dict[int, dict[str, bool]] = {}  # by group: see `Slot.clocks`
     confirmed_step: int | None = None  # as in `RunStatus`. It holds unless the run finishes
+    lone_groups: list[int] = []  # see `Slot.is_alone`
     held_step: int = 0  # a unit may turn open there, so no row is saved until the run has passed it, or ends
     unvoted_steps: dict[
         int, int
     ] = {}  # by group: its rows up to here were first given on a clock that it lost
+
+    @property
+    def saves_only_drafts(self) -> bool:
+        """Whether all the run's work may lie in those, so that a cancellation must first confirm them."""
+        return bool(self.lone_groups or self.held_step)
 
     def withholds_after(self, saved_step: int) -> int | None:
         return (

@@ -23,6 +23,14 @@ def fill_from_log(status: RunStatus, log: RunLog, saved_step: int, unix_s: float
     status.start_from = record.inherited.branch if record.inherited else None
 
 
+def has_drafts_to_confirm(log: RunLog) -> bool:
+    """Whether a run that is cancelled needs its copies before it can end. Raises Unreadable."""
+    if not saved_places(log).saves_only_drafts:
+        return False
+    rows = StoredRows(log)
+    return rows.found_step > rows.saved_step
+
+
 def end_record(status: RunStatus, state: State, error: str | None, unix_s: float) -> bytes:
     """The last record of a run that ends with no `Run`. `status` has all that its log says of it."""
     status.state, status.error, status.ended_at = state, error, unix_s

@@ -25,7 +25,7 @@ from convoy.broker.runs.status import outline
 from convoy.broker.runs.table_store import Missing, TableStore
 from convoy.errors import Refused, Unavailable
 from convoy.master.runlog import Unreadable, saved_places
-from convoy.master.saved_status import end_record, fill_from_log
+from convoy.master.saved_status import end_record, fill_from_log, has_drafts_to_confirm
 from convoy.wire.formats.records import Job, Kind
 from convoy.wire.formats.shared_tables import without_shared
 from convoy.wire.messages.peers import Store
@@ -116,7 +116,7 @@ class LocalRuns:
     async def share_room(self) -> None:
         room, now_s, is_absent = self.room, self._tasks.now_s, cache(self._cluster.is_absent)
         room.wake(is_absent, now_s)
-        room.resume(self._directory.pauses.__contains__)
+        room.resume(self._is_paused)
         self._masters.shares.clear()
         self._masters.shares.update(self._directory.shares)
         if self._directory.pauses:
@@ -293,7 +293,8 @@ class LocalRuns:
         if run in self._ending or term in self._awaiting:
             return
         is_cut_short = run in self._directory.cut_short
-        if (is_cut_short or self._directory.cancellation(run)) and not self._is_new(run):
+        ends_now = bool(self._directory.cancellation(run)) and not self._can_confirm_drafts(run)
+        if (is_cut_short or ends_now) and not self._is_new(run):
             self._masters.forget_snapshots(_decode_job(first_record))
         if self._directory.is_table(run):
             self._end(run, b"")
@@ -308,7 +309,7 @@ class LocalRuns:
             if self._directory.cancellation(run):
                 self._end_unled(run, "cancelled", None)
         elif not self._has_room(run):
-            if self._directory.cancellation(run):
+            if ends_now:
                 self._end_unled(run, "cancelled", None)
             elif self._is_paused(run):
                 self._pause_unled(run)
@@ -323,6 +324,10 @@ class LocalRuns:
             self._tasks.spawn(self._lead_when_ready(job, term))
         else:
             self._lead(job)
+
+    def _can_confirm_drafts(self, run: str) -> bool:
+        """Not if it has stalled for so long that it has made way for other runs."""
+        return self.room.rests.get(run, _PAUSED).is_paused and has_drafts_to_confirm(OneLog(self._logs, run))
 
     async def _inherit(self, run: str, epoch: int) -> None:
         is_ours = partial(self._is_ours, run, epoch)

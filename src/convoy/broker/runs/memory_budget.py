@@ -98,9 +98,9 @@ class MemoryBudget:
                 self._queue(self.waiting[run])
 
     def resume(self, is_paused: Callable[[str], bool]) -> None:
-        """`is_paused` is asked of batches."""
+        """`is_paused` is asked of runs."""
         for run, rest in list(self.rests.items()):
-            if rest.is_paused and not is_paused(self.waiting[run].batch):
+            if rest.is_paused and not is_paused(run):
                 del self.rests[run]
                 self._queue(self.waiting[run])
 

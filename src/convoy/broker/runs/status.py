@@ -194,7 +194,9 @@ class Surveyor:
             elif missing := lacking():
                 hopeful = any(self._may_recover(run, latest) for run in missing)
                 if self._tasks.now_s - started_s >= (RIDE_OUT_S if hopeful else _GRACE_S):
-                    break
+                    if not cancel:
+                        break
+                    cancel = False  # it has no end yet, as it first confirms its drafts or lacks its brokers
                 await self._tasks.sleep(_RETRY_S * (1 + len(missing) // 500))
         return runs, latest
 

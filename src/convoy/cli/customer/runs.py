@@ -250,7 +250,10 @@ def cancel(
         say(f"{target}: {headline(runs)}")
     if archived := sum(run.awaits_archive for run in runs):
         say(f"{count(archived, 'run')} had ended already; the archive cannot be read now", err=True)
-    if left := sum(run.state not in ENDED and not run.awaits_archive for run in runs):
+    going = [run for run in runs if run.state not in ENDED and not run.awaits_archive]
+    if led := sum(run.saved_step is not None for run in going):
+        say(f"{count(led, 'run')} will end once the steps so far have been computed a second time", err=True)
+    if left := len(going) - led:
         say(f"{count(left, 'run')} will be cancelled once enough brokers are back", err=True)
         raise typer.Exit(1)
 

@@ -120,6 +120,7 @@ class CopySupervisor:
                 slot.waits.note_takeover(slot.marks.real, self._clock.now_s)
                 copy.waits.heard_s = -inf
         for slot in roster.slots:
+            slot.is_alone = slot.marks.index in record.lone_groups
             slot.started_s = slot.waits.heard_s = self._clock.now_s
             if slot.working:
                 slot.working.apart_s = roster.apart_s(slot.working)
@@ -150,13 +151,13 @@ class CopySupervisor:
         lines = {slot.marks.index: (slot.working_line, slot.second_line) for slot in slots}
         needs = {slot.marks.index: slot.needs for slot in slots if slot.needs is not None}
         clocks = {slot.marks.index: slot.clocks for slot in slots if slot.clocks}
-        now = seconds, lines, needs, clocks
+        now = seconds, lines, needs, clocks, [slot.marks.index for slot in slots if slot.is_alone]
         terms = [(_leading_trail(slot), _is_provisional(slot)) for slot in slots]
-        is_same = now == (record.seconds, record.lines, record.needs, record.clocks)
+        is_same = now == (record.seconds, record.lines, record.needs, record.clocks, record.lone_groups)
         is_same &= terms == [(tally.trail, tally.is_provisional) for tally in record.tallies.values()]
         if is_same and not (self._changed or self._differences.changed or self._roster.has_newly_retired):
             return None
-        record.seconds, record.lines, record.needs, record.clocks = now
+        record.seconds, record.lines, record.needs, record.clocks, record.lone_groups = now
         self._changed = self._differences.changed = False
         record.places = [_place(slot.working) if slot.working else None for slot in slots]
         record.tallies = {slot.marks.index: _tally(slot) for slot in slots}
