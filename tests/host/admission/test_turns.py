@@ -175,3 +175,26 @@ def test_while_restores_queue_only_their_own_accounts_copies_wait_and_not_for_ev
     rebuilt.begin_recovery()
     core.run(5)
     assert core.used[hit] == 1
+
+
+def looks_at_copies_in_an_exchange(monkeypatch, count):
+    """Every search through a dict or a set of copies asks for their hashes."""
+    turns, served, looks = Turns(8.0, lambda _: 1.0, lambda: 0.0), deque(), Counter()
+    place = Reserve("copy", "run", 0, 0, "big", GroupSpec(1.0, (), 0, 0), (0, 0.0, ""), 0.0, 0, False)
+    gates = [Gate(turns, place, lambda _, number=number: served.append(number)) for number in range(count)]
+    Gate(turns, place, lambda _: None).begin_recovery()
+    turns.tick(0.5, True)
+    for gate in gates:
+        gate.send(0)
+    with monkeypatch.context() as patch:
+        patch.setattr(Gate, "__hash__", lambda gate: looks.update("+") or object.__hash__(gate))
+        for _ in range(100):
+            (gate := gates[served.popleft()]).note_answer([], 0.001, False, 0.0)
+            gate.send(0)
+    assert turns.are_taken and len(served) == 8
+    return looks.total() / 100
+
+
+def test_a_turn_costs_no_more_among_5000_copies_than_among_50(monkeypatch):  # bug 5620
+    few, many = (looks_at_copies_in_an_exchange(monkeypatch, count) for count in (50, 5000))
+    assert many < 2 * few

@@ -7,6 +7,8 @@ the CPU's caches, so that together they took longer, and none was done early.
 from collections.abc import Callable
 from math import ceil
 
+from convoy.host.base.ranking import Ranking
+
 _AT_ONCE = 3  # for each core
 _LEAST_A_TICK = 8  # likewise, in case those wait for a disk, or other processes outweigh so few
 
@@ -16,7 +18,8 @@ class Restores:
 
     def __init__(self, cores: float) -> None:
         self._cores = ceil(cores)
-        self._waiting: dict[str, tuple[int, Callable[[], None]]] = {}
+        self._waiting: dict[str, Callable[[], None]] = {}
+        self._order = Ranking[str]()
         self._under_way: set[str] = set()
         self._begun = 0  # since the last tick
 
@@ -26,12 +29,14 @@ class Restores:
 
     def add(self, copy: str, unsaved_steps: int, begin: Callable[[], None]) -> None:
         """Those with the fewest `unsaved_steps` go first, as they have least to replay."""
-        self._waiting[copy] = unsaved_steps, begin
+        self._waiting[copy] = begin
+        self._order.put(copy, unsaved_steps)
         self._fill()
 
     def end(self, copy: str) -> None:
         """It is restored, or is no longer wanted."""
         self._waiting.pop(copy, None)
+        self._order.discard(copy)
         self._under_way.discard(copy)
         self._fill()
 
@@ -45,7 +50,8 @@ class Restores:
             self._begin_next()
 
     def _begin_next(self) -> None:
-        copy = min(self._waiting, key=lambda each: self._waiting[each][0])
+        copy, _ = self._order.first()
+        self._order.discard(copy)
         self._under_way.add(copy)
         self._begun += 1
-        self._waiting.pop(copy)[1]()
+        self._waiting.pop(copy)()
