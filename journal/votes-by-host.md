@@ -12,7 +12,7 @@ A host that repeated its own dissent also counted as two votes, so sound models 
 So `Marks.given` stayed, and `exact/votes.py` adds which host gave which rows. A restored copy vouches only for the rows after its snapshot.
 
 **One host is enough only while no other can be asked,** and only for so long. `copies/voters.py` says who can: any host with the model that has been heard within 4 s.
-One that drains, or has lost three of the group's second copies with no progress, is left out. When another comes, the lone host's rows stop counting, so the run cannot finish until that one has given them.
+One that has lost three of the group's second copies with no progress is left out, and so is one that drains, [until the last step](bugs/5730-a-drained-host-checked-nothing.md). When another comes, the lone host's rows stop counting, so the run cannot finish until that one has given them.
 
 **Placement follows the count.** A second copy goes to a host that the first uncounted row lacks, and is dropped if it cannot give that vote. A mistake there now costs time, and no row.
 

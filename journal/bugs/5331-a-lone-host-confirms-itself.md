@@ -6,6 +6,6 @@
 
 **Cause.** One host's word is enough while no other can be asked.
 
-**Fix.** None yet. Waiting would let one death stall a supplier with two hosts: see [the wrong rows that remain](../wrong-rows-that-remain.md).
+**Fix.** Any other host that is up by the last step checks those rows, also one that [drains](5730-a-drained-host-checked-nothing.md) or [disputes the probe](../disputed-probes.md). There is none for a host that stays alone. Waiting would let one death stall a supplier with two hosts: see [the wrong rows that remain](../wrong-rows-that-remain.md).
 
 **Test.** `test_one_that_is_left_alone_finishes_no_run`, which is expected to fail.

@@ -1,11 +1,11 @@
-# 5581: A faulty probe with no majority against it (open)
+# 5581: A faulty probe with no majority against it (fixed)
 
-**Found** during the fix of 5330, which leaves it.
+**Found** during the fix of 5330, which left it.
 
-**How it shows.** One of two hosts errs in every step, and is the first to probe a new FMU. Runs finish with its rows. So does one that was submitted before two sound hosts had probed.
+**How it showed.** One of two hosts errs in every step, and is the first to probe a new FMU. Runs finished with its rows. So did one that was submitted before two sound hosts had probed.
 
-**Cause.** Its rows pass for a platform, and a run keeps the one that it has pinned.
+**Cause.** Its rows passed for a platform, so no other host counted as a voter.
 
-**Not taken.** Letting such hosts confirm each other, or refusing the model. Sound hosts can differ just so, if a model picks its code by a CPU feature that no platform names. All their runs would then fail.
+**Fix and cost.** See [disputed probes](../disputed-probes.md).
 
-**Test.** `test_one_that_errs_in_its_probe_finishes_no_run_beside_one_sound_host`, which is expected to fail.
+**Tests.** In `tests/broker/test_faulty_hosts.py`: `test_one_that_errs_in_its_probe_finishes_no_run_beside_one_sound_host`, the four after it, and their random stories.

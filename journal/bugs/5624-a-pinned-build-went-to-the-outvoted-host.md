@@ -6,6 +6,6 @@
 
 **Cause.** Only the current version was voted on. The others were listed by their bytes, and a pin takes the first that fits.
 
-**Fix.** Outvoted versions come last among those too. It costs nothing. Bugs 5581 and 5593 hold for them as for the current one.
+**Fix.** Outvoted versions come last among those too. It costs nothing. Bugs 5581 and 5593 held for them as for the current one.
 
 **Test.** `test_a_run_that_pins_a_former_build_gets_the_majoritys`.

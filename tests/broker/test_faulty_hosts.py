@@ -1,11 +1,19 @@
 """A host that errs alike in every step, and that no other checks."""
 
+import os
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 from support import toys
 from support.front import Cluster
+from support.stepping import World
+
+from convoy.wire.messages.requests import GetJob
+from convoy.wire.messages.unoffered import PREPARING
 
 SCENARIO = toys.ring(["ash", "cedar"], 20)
+RIGHT, WRONG = "x86_64/1@names:right", "x86_64/1@names:wrong"
 
 
 def start_faulty_host(cluster, **differences):
@@ -33,14 +41,14 @@ def test_one_whose_probe_shows_nothing_is_outvoted():
 
 
 def test_so_is_one_that_probes_first_and_errs_there():  # bug 5330
-    start_faulty_host(cluster := Cluster(), platform="x86_64/1@names:wrong")
-    start_sound_hosts(cluster, platform="x86_64/1@names:right")
+    start_faulty_host(cluster := Cluster(), platform=WRONG)
+    start_sound_hosts(cluster, platform=RIGHT)
     assert not finishes_wrongly(cluster)
 
 
 def outvoted_and_left_alone():
-    start_sound_hosts(cluster := Cluster(), platform="x86_64/1@names:right")
-    start_faulty_host(cluster, platform="x86_64/1@names:wrong")
+    start_sound_hosts(cluster := Cluster(), platform=RIGHT)
+    start_faulty_host(cluster, platform=WRONG)
     for name in "cedar-2", "cedar-3":
         cluster.hosts[name].kill()
     cluster.run(15)
@@ -71,15 +79,89 @@ def test_the_first_platform_stays_if_it_differs_in_more_than_its_rows():
     assert status.units["u1"].host == "cedar-1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5581: one against one is no dispute")
-def test_one_that_errs_in_its_probe_finishes_no_run_beside_one_sound_host():
-    start_faulty_host(cluster := Cluster(), platform="x86_64/1@names:wrong")
-    start_sound_hosts(cluster, ["cedar-2"], platform="x86_64/1@names:right")
-    assert not finishes_wrongly(cluster)
+def test_one_that_errs_in_its_probe_finishes_no_run_beside_one_sound_host():  # bug 5581
+    start_faulty_host(cluster := Cluster(), platform=WRONG)
+    start_sound_hosts(cluster, ["cedar-2"], platform=RIGHT)
+    (status,) = cluster.finish(cluster.submit([SCENARIO]))
+    assert "gave other rows on one host than on another" in status.error and status.saved_step < 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5593: a vote is kept only in memory")
-def test_one_that_was_outvoted_yields_also_after_the_brokers_restart():
+def test_a_probe_that_alone_was_wrong_fails_no_run():
+    start_sound_hosts(cluster := Cluster(), ["cedar-1"], platform=WRONG)
+    start_sound_hosts(cluster, ["cedar-2"], platform=RIGHT)
+    runs = cluster.submit([toys.ring(["ash", "cedar"], 100)])
+    cluster.run(4)
+    assert "cedar-2 gave other outputs in the model's probe than cedar-1" in cluster.status(runs)[0].notes[0]
+    (status,) = cluster.finish(runs)
+    assert (status.state, status.on_one_host) == ("finished", [])
+
+
+def test_two_kinds_of_host_never_check_each_other():
+    start_sound_hosts(cluster := Cluster(), platform=RIGHT)
+    start_sound_hosts(cluster, ["cedar-1", "cedar-4"], platform=WRONG)
+    for name in "cedar-1", "cedar-4":
+        cluster.hosts[name].make_group = None
+    cluster.hosts["cedar-3"].kill()
+    cluster.hosts["cedar-4"].kill()
+    cluster.run(15)
+    (status,) = cluster.finish(cluster.submit([SCENARIO]))
+    assert (status.state, status.on_one_host) == ("finished", ["u1"])
+
+
+def start_probing(cluster, name, seconds):
+    """A sound host that offers the model only after so long."""
+
+    def finish():
+        del host.offers
+        host.unoffered = {}
+        if host.agent:
+            host.agent.offer()
+
+    cluster.start_host(name, replace(toys.interface("cedar"), platform=RIGHT))
+    host = cluster.hosts[name]
+    host.offers, host.unoffered = list, {"toy": PREPARING}
+    cluster.after(seconds, finish)
+
+
+def test_a_run_that_comes_while_the_others_still_probe_gets_their_rows_and_platform():  # bug 5581
+    cluster = Cluster()
+    start_probing(cluster, "cedar-2", 20)
+    start_probing(cluster, "cedar-3", 40)
+    start_faulty_host(cluster, platform=WRONG)
+    runs = cluster.submit([SCENARIO])
+    cluster.run(10)
+    assert "still preparing" in cluster.status(runs)[0].notes[0]
+    (status,) = cluster.finish(runs)
+    assert (status.state, cluster.rows(status.id)) == ("finished", toys.lockstep(SCENARIO))
+    assert RIGHT in {
+        each.platform for g in cluster.demand(GetJob(status.id)).job.plan.groups for each in g.spec.units
+    }
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("STORIES", 8))))
+def test_no_run_goes_wrong_or_fails_while_a_sound_host_is_up_whoever_probes_first(seed):
+    random, cluster = Random(seed), Cluster(seed=seed)
+    for name in "cedar-2", "cedar-3":
+        start_probing(cluster, name, random.uniform(0, 25))
+    start_faulty_host(cluster, platform=WRONG)
+    runs = []
+    for _ in range(4):
+        runs += cluster.submit([SCENARIO])
+        cluster.run(random.uniform(0, 4))
+        host = cluster.hosts[random.choice(["cedar-1", "cedar-2"])]
+        if fault := random.choice([None, "kill", "hang up", "worker", "drain"]):
+            World.befall(cluster, host, fault, random)
+        else:
+            broker = cluster[random.choice(cluster.live())]
+            broker.kill()
+            broker.boot()
+        cluster.run(random.uniform(3, 8))
+    for status in cluster.finish(runs):
+        assert (status.state, status.error) == ("finished", None)
+        assert cluster.rows(status.id) == toys.lockstep(SCENARIO)
+
+
+def test_one_that_was_outvoted_yields_also_after_the_brokers_restart():  # bug 5593
     cluster = outvoted_and_left_alone()
     for name in list(cluster.live()):
         cluster[name].kill()
@@ -87,7 +169,8 @@ def test_one_that_was_outvoted_yields_also_after_the_brokers_restart():
         cluster.run(15)
     cluster.hosts["cedar-2"].start()
     cluster.run(15)
-    assert not finishes_wrongly(cluster)
+    (status,) = cluster.finish(cluster.submit([SCENARIO]))
+    assert (status.state, cluster.rows(status.id)) == ("finished", toys.lockstep(SCENARIO))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5331: a lone host confirms itself")

@@ -99,7 +99,7 @@ def test_no_host_confirms_an_error_that_it_has_left_in_a_snapshot(monkeypatch, s
     status, rows = log.status(), log.rows()
     assert rows == right[: len(rows)] or world.was_alone
     if status.state == "finished":
-        assert rows == right or world.now_s - world.alone_s < 2
+        assert rows == right or world.now_s - world.deserted_s < 2
     else:  # two hosts cannot show which is right, and saved rows cannot be taken back
         assert len(world.sound) == 1 or rows != right[: len(rows)], status.error
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from support import toys
 from support.stepping import Host, World
 
+from convoy.host.copy import HostedCopy
 from convoy.host.owner.config import Policy
 from convoy.master.copies.differences import Differences
 from convoy.master.placement.host import DEAD_S
@@ -26,7 +27,10 @@ FAULTS = ["cut", "hang up", "death", "worker", "drain", "pause", "takeover", "lo
 
 
 class Story(World):
-    """birch-1 errs at one step. `was_alone` says whether it has ever been left as the only host to ask."""
+    """birch-1 errs at one step. `was_alone` says whether it has ever been left as the only host to ask.
+
+    It last was at `alone_s`. At `deserted_s` the others were not just draining, but down.
+    """
 
     def __init__(self, seed, hosts, wrong_step, **settings):
         self.names, self.paused = [f"birch-{n + 1}" for n in range(hosts)], set()
@@ -37,7 +41,7 @@ class Story(World):
         self.faulty.make_group = lambda spec: toys.ToyGroup(
             spec, self.faulty.files, lambda what, step: what == "step" and step == wrong_step
         )
-        self.was_alone, self.alone_s = False, float("-inf")
+        self.was_alone, self.alone_s, self.deserted_s = False, float("-inf"), float("-inf")
         self._up_s = dict.fromkeys(self.sound, self.now_s)
         self._watch()
 
@@ -51,6 +55,8 @@ class Story(World):
             for host, up_s in self._up_s.items()
         ):
             self.was_alone, self.alone_s = True, self.now_s
+        if self.now_s - max(self._up_s.values(), default=0) > DEAD_S - 2:
+            self.deserted_s = self.now_s
         self.after(0.05, self._watch)
 
     def fail_over(self):
@@ -58,6 +64,11 @@ class Story(World):
         self.masters.hosts.enrolled = {"birch": self.names}
         for log in self.paused:
             self.masters.pause(log.job.id, self.now_s)
+
+    def retire(self, host):
+        """As its owner's `convoy host leave` does, once it is down."""
+        self.names.remove(host.name)
+        self.masters.forget_hosts([each for each in self.masters.hosts if each.name == host.name])
 
     def strike(self, fault, host, seconds):
         match fault:
@@ -128,7 +139,7 @@ def test_no_row_is_wrong_and_no_model_is_blamed_while_a_sound_host_can_be_asked(
             is_right = rows == ROWS[: len(rows)]
             assert is_right or world.was_alone
             if status.state == "finished":
-                assert len(rows) == len(ROWS) and (is_right or world.now_s - world.alone_s < 2)
+                assert len(rows) == len(ROWS) and (is_right or world.now_s - world.deserted_s < 2)
             else:  # two hosts cannot show which is right, and saved rows cannot be taken back
                 assert status.error.startswith(BETWEEN_HOSTS) and (len(world.sound) == 1 or not is_right)
 
@@ -180,10 +191,98 @@ def test_nor_when_faults_come_in_the_middle_of_a_vote(monkeypatch, seed):  # bug
             assert world.now_s - world.alone_s < 2
             is_right = False
     if log.status().state == "finished":
-        assert log.rows() == right or world.now_s - world.alone_s < 2
+        assert log.rows() == right or world.now_s - world.deserted_s < 2
     else:  # the faulty host has saved wrong rows or contradicted itself, with no other to ask
         asked = {each.host for each in saved_places(log).differences}
         assert not is_right or (asked == {"birch-1"} and world.now_s - world.alone_s < 2), log.status().error
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("STORIES", 20))))
+def test_with_one_host_dead_for_good_a_run_ends_or_names_its_dispute_until_that_is_retired(monkeypatch, seed):
+    random = Random(seed)
+    model_kind(monkeypatch, random.choice(["pure", "contained", "open"]))
+    world = Story(seed, 3, random.randint(1, STEPS), defaults=Policy(seats=random.choice([None, 1, 2])))
+    hosts = [world.faulty, *world.sound]
+    world.run(4)
+    log, dead = world.submit(SCENARIO, scouts=False), random.choice(hosts)
+    for fault in random.sample([None, *random.choices(FAULTS[:-1], k=4)], 5):
+        world.run(8 * random.random())
+        if fault:
+            world.strike(fault, random.choice(hosts), 10 * random.random())
+        else:
+            dead.kill()
+            dead.start, hosts = lambda: None, [host for host in hosts if host is not dead]
+            world.after(11, dead.kill)  # it may have been about to start
+    for _ in range(300):
+        world.run(1 - is_over(log))
+    if not is_over(log):
+        assert "gave different rows" in log.status().notes[0], log.status()  # bug 4860
+        if dead.name in log.status().notes[0]:
+            return  # the other must not confirm itself
+        world.retire(dead)
+        world.until(lambda: is_over(log), 300)  # bug 5731
+    if log.status().state == "finished":
+        assert log.rows() == ROWS or world.was_alone
+    else:
+        assert log.status().error.startswith(BETWEEN_HOSTS) or world.was_alone, log.status()
+
+
+def test_a_run_says_that_it_waits_for_a_third_host():  # bug 4860
+    world = Story(0, 2, wrong_step=100)
+    world.run(4)
+    log = world.submit(SCENARIO, scouts=False)
+    world.until(lambda: "a replay on" in " ".join(log.status().notes))
+    world.sound[0].kill()
+    world.run(60)
+    assert (log.status().state, log.status().notes[0]) == (
+        "stalled",
+        "u1: birch-1 and birch-2 gave different rows, so it waits for another host of birch to judge them.",
+    )
+    assert not any("will take" in note or "one instance" in note for note in log.status().notes)
+
+
+@pytest.mark.parametrize("wrong_step", [-1, 100, STEPS])
+def test_a_host_that_drains_checks_the_only_other_before_a_run_finishes(wrong_step):  # bug 5730
+    world = Story(0, 2, wrong_step)
+    agent, spare_units = world.sound[0].agent, []
+    agent.draining = True
+    world.run(4)
+    log = world.submit(SCENARIO, scouts=False)
+    world.until(lambda: spare_units.append((agent.units, agent.spare_units)) or is_over(log))
+    assert set(spare_units) == {(0, 0), (1, 1)}  # so its drain never has to wait
+    if wrong_step < 0:
+        assert (log.status().state, log.status().on_one_host) == ("finished", [])
+    else:
+        assert log.status().error.startswith(BETWEEN_HOSTS)
+
+
+def test_a_stopped_second_copy_stalls_its_run_and_says_so(monkeypatch):  # bug 5822
+    world = Story(0, 2, wrong_step=-1)
+    log = world.submit(SCENARIO, scouts=False)
+    world.until(lambda: log.status().saved_step > 20)
+    second = world.masters._runs[log.job.id].roster.slots[1].second
+    stuck = property(lambda hosted: "stopped" if hosted.place.copy == second.name else None)
+    with monkeypatch.context() as patch:
+        patch.setattr(HostedCopy, "stuck", stuck)
+        world.run(2)
+        assert (log.status().state, log.status().waiting_for) == ("stalled", ["birch"])
+        assert log.status().notes[0] == f"The worker of u1 on {second.host.name} has been stopped."
+    world.run(2)
+    assert log.status().state == "running"
+
+
+def test_a_copy_that_has_outlived_its_line_does_not_vote_again_under_a_new_master():  # bug 5732
+    world = Story(0, 1, wrong_step=-1, seats=1)
+    log = world.submit(SCENARIO, scouts=False)
+    world.until(lambda: log.status().computed_step > 100)
+    slot = world.masters._runs[log.job.id].roster.slots[1]
+    slot.renew_line(slot.working)  # as when its forerunner in that line has differed
+    world.run(2)
+    world.fail_over()
+    world.run(2)
+    assert log.status().saved_step <= 0
+    world.finish()
+    assert log.rows() == ROWS
 
 
 def test_a_run_whose_rows_are_being_taken_back_still_shows_its_progress():  # bug 4460

@@ -257,6 +257,7 @@ class Broker:
         self._tell_closings()
         self._watch_hosts()
         self._masters.hosts.enrolled = self.cluster.directory.suppliers.lasting_hosts
+        self._masters.hosts.seconded = self.cluster.directory.suppliers.seconded
         self._masters.tick(now_s, now_s + self._clock.offset_s, wait_s)
 
     def _watch_hosts(self) -> None:

@@ -80,6 +80,13 @@ class Hosting:
         ]
         return self.places.started.instances.total() + sum(len(place.spec.units) for place in awaited)
 
+    @property
+    def spare_units(self) -> int:
+        """Of the `units` of a host that drains, those that only check another host while this one is up."""
+        places = [place for place, _ in self._reservations.values() if self.draining]
+        places += [hosted.place for hosted in self.copies.values()]
+        return sum(len(place.spec.units) for place in places if place.is_spare)
+
     def _refusal(self, place: Reserve, running: Counter[str], of_customer: Counter[str]) -> str | None:
         if place.copy in self._unlimited:  # each review asks, and the whole check is dear
             return None

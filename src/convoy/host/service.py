@@ -438,6 +438,7 @@ class Service:
             pid=os.getpid(),
             units=agent.units,
             draining=agent.draining,
+            spare_units=agent.spare_units,
             busy_cores=agent.meter.busy_cores,
             step_cpu_s=agent.meter.step_cpu_s,
             scout_cpu_s=agent.meter.scout_cpu_s,

@@ -194,23 +194,33 @@ class Report:
             for at in beginning.care.asleep:
                 yield f"{slot.marks.units[at]} was given its inputs before its first reading."
 
+    def _doubts(self) -> dict[Slot, str]:
+        """Of the groups that wait because their hosts disagree, or may."""
+        if not self._seconds:
+            return {}
+        reasons = ((slot, self._seconds.pairing.hold_up(slot)) for slot in self._slots)
+        return {slot: f"{_names(slot)}: {reason}" for slot, reason in reasons if reason}
+
     def _waits(self, opening: Opening | None, lacking: list[Slot]) -> Iterator[str]:
+        doubts = self._doubts()
+        yield from doubts.values()
         for slot in lacking:
             supplier = slot.marks.group.supplier
             if self._seconds and self._seconds.is_owed(slot) and (slot.seconding.trouble or slot.second):
                 yield failure.stuck(slot.second) or slot.seconding.trouble or self._hold_up_of_repeat(slot)
-            elif self._around.hosts.reachable(supplier):
+            elif self._around.hosts.reachable(supplier) and slot not in doubts:
                 yield (
                     slot.history.trouble
                     or packing.outdated(slot.marks.group, self._around.hosts.by_supplier[supplier])
                     or losses.reason(slot)
+                    or failure.stuck(slot.second)
                     or (
                         f"No host of {supplier} will take {_names(slot)}: each is draining,"
                         " awaits its owner's `convoy host reopen`,"
                         " has no seat free, or lacks the model version or platform that this run pinned."
                     )
                 )
-            if (copy := slot.second) and copy.moved:
+            if (copy := slot.second) and copy.is_trial:
                 yield f"{_names(slot)}: the platform of {copy.host.name} is tried on the saved rows."
             elif slot.seconding.unlike:
                 yield (
@@ -232,7 +242,9 @@ class Report:
             yield f"A unit turns open at step {step:,}, and no row is saved until then: {self._hold_up()}."
         elif not lacking and (still_s := self._still_s()) >= _STANDSTILL_S:
             yield f"It has saved nothing for {still_s:.0f} s: {self._hold_up()}."
-        elif not lacking and (alone := [slot for slot in self._slots if slot.is_alone]):
+        elif not lacking and (
+            alone := [slot for slot in self._slots if slot.is_alone and slot not in doubts]
+        ):
             yield (
                 f"{_names(alone[0])} ({alone[0].marks.group.supplier}) may have only one instance for now, so"
                 " rows are saved once they have been computed again, at the latest after the last step."

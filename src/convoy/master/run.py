@@ -467,7 +467,7 @@ class Run:
             self._note_difference(copy, error)
             return
         except RowsWanted:
-            if copy.moved:
+            if copy.is_trial:
                 self._seconds.note_unlike(copy)
             else:
                 self.roster.attach(copy)  # it then sends the rows themselves

@@ -79,6 +79,7 @@ class Place(Struct):
     copy: str
     host: str
     lost_at: float | None  # Unix time since which the group is being rebuilt
+    line: int | None = None  # the copy's, unless it is that of its role, as before 0.8.0
 
 
 # Who was wrong: the copy that differed, the one that first gave the row, a snapshot, or the model itself.

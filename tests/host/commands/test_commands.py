@@ -219,6 +219,8 @@ def test_drain_waits_until_the_agent_has_seen_the_order_and_is_empty(write, conv
         0.3, status_file.write, [settings, status_file.Report(pid=os.getpid(), units=0, draining=True)]
     ).start()
     assert convoy("host", "drain")[0] == 0
+    status_file.write(settings, status_file.Report(pid=os.getpid(), units=2, draining=True, spare_units=2))
+    assert convoy("host", "drain", "--timeout", "0")[0] == 0
     assert status_file.drain_file(settings).exists()
     assert convoy("host", "undrain")[0] == 0
     assert not status_file.drain_file(settings).exists()

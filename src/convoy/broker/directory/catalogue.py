@@ -4,7 +4,7 @@ import functools
 import logging
 from collections import ChainMap, Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
-from itertools import chain, islice
+from itertools import chain, islice, permutations
 from operator import is_not
 from typing import NamedTuple
 
@@ -12,7 +12,7 @@ import msgspec
 
 from convoy.broker.base.tasks import Tasks
 from convoy.broker.directory import catalogue_limit
-from convoy.broker.directory.entries import ModelKnown
+from convoy.broker.directory.entries import ModelKnown, Seconded
 from convoy.broker.directory.offer_store import OfferStore, Version
 from convoy.broker.directory.state import Directory
 from convoy.broker.directory.statements import Statements
@@ -29,6 +29,7 @@ logger = logging.getLogger(__name__)
 _Entry = tuple[str, Version, bool]  # of an offer: model, version, current
 
 _REMEMBERED_VERSIONS = 8
+_REMEMBERED_PLATFORMS = 32
 _SLICE_BYTES = 256 << 10
 _decode_customers = msgspec.msgpack.Decoder(Names | None).decode
 
@@ -85,7 +86,6 @@ class Catalogue:
         self._offers: dict[str, list[_Entry]] = {}  # by host
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
-        self._majorities: dict[str, set[tuple[str, str]]] = {}  # by model: builds and platforms that last won
         self._stand_ins: dict[
             str, dict[str, Version]
         ] = {}  # by model and host: current for want of a successor
@@ -170,16 +170,6 @@ class Catalogue:
         held = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
         self._narrowed = {version: self._narrowed[version] for version in held if version in self._narrowed}
         self._builds = {version: self._builds[version] for version in held if version in self._builds}
-        self._note_majorities()
-
-    def _note_majorities(self) -> None:
-        """They outlast their hosts' links, or an outvoted host would win by being alone for a moment."""
-        known = self._known
-        self._majorities = {m: won for m, won in self._majorities.items() if m in known or m in self._current}
-        for model, votes in self._current.items():
-            if len(votes) > 1 and any(self._is_outvoted(v, votes) for v in votes):
-                won = (self._decoded(v) for v in votes if not self._is_outvoted(v, votes))
-                self._majorities[model] = {(each.sha256, each.platform) for each in won}
 
     def _offered_first(self, models: Iterable[str]) -> Iterator[tuple[str, catalogue_limit.Versions]]:
         """With the versions that are worth remembering. A customer's own model is known only while hosted."""
@@ -219,8 +209,7 @@ class Catalogue:
             votes = Counter({v: n for v, n in votes.items() if not self._is_held_back(model, v)}) or votes
         if not votes:
             return self._known.get(model, ())
-        won = self._majorities.get(model, ())
-        sound = [v for v in votes if len(votes) == 1 or not self._is_outvoted(v, votes, won)]
+        sound = votes.keys() - self._outvoted(model, votes)
         current = known[0] if known and known[0] in sound else max(sound, key=lambda v: (votes[v], v))
         if votes[current] == self._drained[current]:
             serving = {v: count - self._drained[v] for v, count in votes.items() if count > self._drained[v]}
@@ -228,18 +217,32 @@ class Catalogue:
             current = max(alike, key=lambda v: (serving[v], v), default=current)
         others = sorted({*offered, *self._returning(model)} - {current})
         if len(others) > 1:  # a pin takes the first that fits
-            others.sort(key=lambda v: v in offered and self._is_outvoted(v, offered, won))
+            others.sort(key=self._outvoted(model, offered).__contains__)
         return (current, *others)
 
-    def _is_outvoted(
-        self, version: Version, votes: Counter[Version], won: Container[tuple[str, str]] = ()
-    ) -> bool:
-        """Whether more hosts of its kind agree on other rows in their probes. Those that `won` win a tie."""
-        own, hosts = self._decoded(version), Counter[str]()
-        for each, count in votes.items():
-            hosts[self._decoded(each).platform] += count * (self._build(each) == own.sha256)
-        ranks = {platform: (count, (own.sha256, platform) in won) for platform, count in hosts.items()}
-        return any(ranks[own.platform] < ranks[p] for p in ranks if platforms.dispute(p, own.platform))
+    def _outvoted(self, model: str, votes: Counter[Version]) -> set[Version]:
+        """Those whose probe's rows fewer hosts give than others. Rows that two once gave win a tie."""
+        if len(votes) < 2:
+            return set()
+        seconded = self._directory.suppliers.seconded.get(model, ())
+        ranks = {key: (count, key in seconded) for key, count in self._hosts_by_platform(votes).items()}
+        lost = {
+            own
+            for own, other in permutations(ranks, 2)
+            if ranks[own] < ranks[other] and own[0] == other[0] and platforms.dispute(own[1], other[1])
+        }
+        return {version for version in votes if self._platform(version) in lost}
+
+    def _hosts_by_platform(self, votes: Counter[Version]) -> Counter[tuple[str, str]]:
+        hosts: Counter[tuple[str, str]] = Counter()
+        for version, count in votes.items():
+            hosts[self._platform(version)] += count
+        return hosts
+
+    def _platform(self, version: Version) -> tuple[str, str]:
+        """After its build's hash."""
+        build = self._decoded(version)
+        return build.sha256, build.platform
 
     def current_build(self, model: str) -> str:
         """Its hash, or "" for a model that is unknown."""
@@ -279,7 +282,7 @@ class Catalogue:
             version for version in self._stand_ins[model].values() if self._build(version) != current
         )
 
-    def news(self) -> Iterator[ModelKnown]:
+    def news(self) -> Iterator[ModelKnown | Seconded]:
         """What the directory lacks or should forget. A version that merely went out of reach is no news."""
         for model, versions in catalogue_limit.fitting(
             self._offered_first(self._current.keys() | self._pending.keys())
@@ -287,6 +290,16 @@ class Catalogue:
             known = self._directory.suppliers.models.get(model, ())
             if known[:1] != versions[:1] or not set(versions) <= set(known) or self._lost_one(model, known):
                 yield ModelKnown(model, versions, len(self._directory.identities.revocations))
+            if len(self._offers) > 1 and (seconded := self._newly_seconded(model)):
+                yield seconded
+
+    def _newly_seconded(self, model: str) -> Seconded | None:
+        """Those that have lost their hosts stay, or an outvoted host would win by outlasting them."""
+        hosts = self._hosts_by_platform(self._offered.get(model, Counter()))
+        shared = sorted(key for key, count in hosts.items() if count > 1 and platforms.has_rows(key[1]))
+        recorded = self._directory.suppliers.seconded.get(model, ())
+        kept = (*dict.fromkeys([*shared, *recorded]),)[:_REMEMBERED_PLATFORMS]
+        return None if set(kept) <= set(recorded) else Seconded(model, kept)
 
     def _lost_one(self, model: str, known: tuple[Version, ...]) -> bool:
         """Whether one of these versions is on offer no longer, and not just for want of a link."""

@@ -32,6 +32,7 @@ class Remembered:
 
     def __init__(self) -> None:
         self.models: dict[str, Versions] = {}
+        self.seconded: dict[str, tuple[tuple[str, str], ...]] = {}  # of some of those, as in `Seconded`
         self._by_supplier: dict[str, dict[str, None]] = {}  # oldest first
         self._used_bytes: Counter[str] = Counter()
 
@@ -39,7 +40,7 @@ class Remembered:
         return list(self._by_supplier.get(supplier, ()))
 
     def add(self, model: str, versions: Versions) -> None:
-        self.discard(model)
+        self._discard_versions(model)
         supplier = supplier_of(model)
         own = self._by_supplier.setdefault(supplier, {})
         self.models[model], own[model] = versions, None
@@ -48,6 +49,10 @@ class Remembered:
             self.discard(next(iter(own)))
 
     def discard(self, model: str) -> None:
+        self._discard_versions(model)
+        self.seconded.pop(model, None)
+
+    def _discard_versions(self, model: str) -> None:
         if model in self.models:
             del self._by_supplier[supplier_of(model)][model]
             self._used_bytes[supplier_of(model)] -= _size_bytes(self.models.pop(model))

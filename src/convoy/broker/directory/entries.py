@@ -102,6 +102,13 @@ class ModelKnown(Entry, frozen=True):
     revocations: int | None = None  # as in `Stated`
 
 
+class Seconded(Entry, frozen=True):
+    """The platforms of a model whose probe's rows two hosts have given, so that they are no host's error."""
+
+    model: str
+    platforms: tuple[tuple[str, str], ...]  # each after its build's hash
+
+
 class Stated(Entry, frozen=True):
     """A host's terms and builds, and what its owner has reopened. See `closings`."""
 
@@ -337,7 +344,7 @@ Effect = (
     | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | HostLeft | GenerationBegun
     | Admitted | LogsFound | Paused | ShareSet | Seated | Kept | Archived | TokenMade | TokenRevoked
     | BrokersLost | LogsLost | Inherited
-    | TakenIn | ArchiveRead | Booted
+    | TakenIn | ArchiveRead | Booted | Seconded
 )  # fmt: skip
 
 

@@ -44,6 +44,7 @@ from convoy.broker.directory.entries import (
     Revoked,
     RevokedAgain,
     Seated,
+    Seconded,
     ShareSet,
     SignedOut,
     SitesSet,
@@ -159,6 +160,8 @@ class Directory(BatchRecords):
                     self.metrics_token = overridden.end_secrets(self.past.waivers, *secrets)
             case ModelKnown():
                 self.suppliers.add_model(entry)
+            case Seconded():
+                self.suppliers.note_seconded(entry)
             case Stated():
                 self.suppliers.take_statement(entry)
             case Inherited():

@@ -8,6 +8,7 @@ from convoy.broker.directory.entries import (
     GenerationBegun,
     Inherited,
     ModelKnown,
+    Seconded,
     Stated,
 )
 from convoy.broker.directory.identities import Identities
@@ -25,7 +26,7 @@ class SupplierRecords:
         self._identities = identities
         self._position = position
         self._remembered = catalogue_limit.Remembered()
-        self.models = self._remembered.models
+        self.models, self.seconded = self._remembered.models, self._remembered.seconded
         self.closings: dict[str, Closings] = {}  # by supplier
         self._generation = (0, b"")  # see `overridden`
         self.statements: dict[str, dict[str, Statement]] = {}  # of those, by supplier and host
@@ -43,6 +44,10 @@ class SupplierRecords:
             self._remembered.add(entry.model, entry.versions)
         if entry.revocations is None and entry.versions:
             early_closings.take_published(self._closings_to_change(supplier), entry.versions[0])
+
+    def note_seconded(self, entry: Seconded) -> None:
+        if entry.model in self.models:
+            self.seconded[entry.model] = entry.platforms
 
     def _closings_to_change(self, supplier: str) -> Closings:
         closings = self.closings.setdefault(supplier, Closings())

@@ -167,17 +167,19 @@ def drain(
     """Take no new units, move the others away, and wait until none is left."""
     settings = _load(context, path)
     status_file.set_draining(settings, True)
-    say(f"{settings.name} takes no new units until `convoy host undrain`, even after a restart")
+    say(f"{settings.name} takes no new runs until `convoy host undrain`, even after a restart")
     started_s = time.monotonic()
     shown = None
-    while not ((now := status_file.read(settings)).draining and now.units == 0):
-        if now.units and now.units != shown:
-            shown = now.units
-            say(f"{now.units} units left")
+    while not ((now := status_file.read(settings)).draining and now.units <= now.spare_units):
+        left = now.units - now.spare_units
+        if left and left != shown:
+            shown = left
+            say(f"{left} units left")
         if timeout_s is not None and time.monotonic() - started_s > timeout_s:
-            raise Unavailable(f"{now.units} units are still here; they move once another host has room")
+            raise Unavailable(f"{left} units are still here; they move once another host has room")
         time.sleep(_POLL_S)
-    say(f"{settings.name} is empty, and can be stopped")
+    state = "only checks another host's rows" if now.units else "is empty"
+    say(f"{settings.name} {state}, and can be stopped")
 
 
 @app.command()

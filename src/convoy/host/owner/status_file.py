@@ -25,6 +25,7 @@ class Report(Struct, kw_only=True):
     pid: int
     units: int
     draining: bool
+    spare_units: int = 0  # of those, the ones that no drain waits for
     busy_cores: float = 0.0
     step_cpu_s: float = 0.0  # since the agent started
     scout_cpu_s: float = 0.0

@@ -113,7 +113,7 @@ class Blame:
                 self._replay_past(copy, mishap.step)
             case Action.OPEN:
                 self._openings.note(copy, mishap)
-            case Action.VOTE | Action.REWIND if copy.moved:
+            case Action.VOTE | Action.REWIND if copy.is_trial:
                 self._seconds.note_unlike(copy)
             case Action.VOTE:
                 self._vote(copy, mishap)

@@ -65,6 +65,7 @@ class Copy:
     is_queued: bool = False  # of a second copy: its host has not granted its place yet...
     is_waiting: bool = False  # ...or it has, and the copy must not start so soon after the last
     moved: Group | None = None  # of a second copy on other platforms than its run's: its group on those
+    is_trial: bool = False  # of such a one: other rows count only against those platforms
 
     @property
     def from_snapshot(self) -> bool:

@@ -125,6 +125,15 @@ class Differences:
             for each in self.open(slot)
         )
 
+    def review(self, slot: Slot) -> None:
+        """The host that was to judge a dispute may have been retired. Its parties then settle it alone."""
+        barred = slot.marks.votes.barred
+        for each in self.open(slot):
+            is_awaited = each.host in barred and {each.host, each.first_host} <= self.parties(slot)
+            if is_awaited and voters.enrolled(slot, self._hosts) == {each.first_host}:
+                barred.remove(each.host)
+                self.changed = True
+
     def _pardon(self, slot: Slot) -> None:
         """A host that was barred only until another had judged its difference may vote again."""
         slot.marks.votes.barred.difference_update(each.host for each in self.open(slot))

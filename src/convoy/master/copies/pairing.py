@@ -5,7 +5,7 @@ that the partner has never been on. If there is none, a snapshot may still keep 
 begin at step 0, one after the other. A mistake here costs time and no row, as `exact.votes` does the count.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from convoy.master.copies import voters
 from convoy.master.copies.copy import Copy, Slot
@@ -13,8 +13,10 @@ from convoy.master.copies.differences import Differences
 from convoy.master.exact.marks import UNLIMITED
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.votes import Vote
+from convoy.master.placement import disputes
 from convoy.master.placement.host import Host
 from convoy.master.placement.hosts import Hosts
+from convoy.text import listed
 from convoy.wire.formats.trails import Trail, host_at
 
 
@@ -23,6 +25,9 @@ class Pairing:
 
     def __init__(self, exact: ExactRun, hosts: Hosts, differences: Differences) -> None:
         self._exact, self._hosts, self._differences = exact, hosts, differences
+
+    def present(self, slot: Slot) -> Iterator[Host]:
+        return voters.present(slot, self._hosts, self._exact)
 
     def _promised(self, slot: Slot) -> list[Vote]:
         """The working copy's vote, though it may yet have rows to replay."""
@@ -42,7 +47,7 @@ class Pairing:
 
     def _has_untouched_host(self, slot: Slot, trail: Trail) -> bool:
         """Whether a host is up that took no step of that trail, so that its replay could confirm it."""
-        return any(host.name not in dict(trail) for host in voters.present(slot, self._hosts))
+        return any(host.name not in dict(trail) for host in self.present(slot))
 
     def _joins(self, copy: Copy) -> bool:
         """Whether a second copy can give the vote that its group lacks next, if that is due."""
@@ -85,6 +90,45 @@ class Pairing:
             touched = {trail[-1][0]}  # a snapshot may spare the others the steps that they took
         useless = touched - {slot.marks.votes.only} | slot.marks.votes.barred
         if parties := self._differences.parties(slot):
-            others = (host for host in voters.present(slot, self._hosts) if host.name not in useless)
+            others = (host for host in self.present(slot) if host.name not in useless)
             useless |= parties if any(host.name not in parties for host in others) else set()
         return [host for host in hosts if host.name not in useless]
+
+    def candidates(self, slot: Slot) -> list[Host]:
+        """For a second copy, now. A host that drains takes only what no other can."""
+        group = slot.marks.group
+        ready = (
+            h for h in self.present(slot) if h.reachable and not disputes.is_probing(group, h, self._hosts)
+        )
+        hosts = self.of_use(slot, ready)
+        return [host for host in hosts if not host.load.draining] or hosts
+
+    def probing(self, slot: Slot) -> list[str]:
+        """The hosts that will be able to vote once they have prepared the group's models."""
+        return [h.name for h in self.present(slot) if disputes.is_probing(slot.marks.group, h, self._hosts)]
+
+    def hold_up(self, slot: Slot) -> str | None:
+        """For status, if the group has no copy that could confirm its rows because hosts are in doubt."""
+        group, barred = slot.marks.group, slot.marks.votes.barred
+        has_no_copy = not (slot.working or slot.second)
+        if (
+            barred
+            and has_no_copy
+            and not (self._differences.open(slot) or self._hosts.would_take(group, barred))
+        ):
+            return f"{listed(sorted(barred))} was outvoted, and no other host will take it on its platform."
+        if slot.second or slot.marks.repeated >= self._exact.read_step(slot.marks):
+            return None
+        if probing := self.probing(slot):
+            return f"its rows wait for a second host, and {listed(probing)} is still preparing its model."
+        if (parties := self._differences.parties(slot)) and not self.candidates(slot):
+            return (
+                f"{' and '.join(sorted(parties))} gave different rows, so it waits for another host of"
+                f" {group.supplier} to judge them."
+            )
+        if rivals := [host.name for host in self.candidates(slot) if not host.runs(group)]:
+            return (
+                f"{listed(rivals)} gave other outputs in the model's probe than {slot.last_host}, so rows are"
+                " saved only once another host has given them too, at the latest after the last step."
+            )
+        return None

@@ -140,8 +140,11 @@ class Roster:
     def adopt_place(self, slot: Slot, place: Place, role: Role = Role.WORKING) -> Copy | None:
         supplier = slot.marks.group.supplier
         host = self._around.hosts.get(place.host, supplier)
-        ours = host.supplier == supplier  # a revoked host's name is free
-        return self.adopt(place.copy, slot, host, role) if ours else None
+        if host.supplier != supplier:  # a revoked host's name is free
+            return None
+        copy = self.adopt(place.copy, slot, host, role)
+        copy.line = copy.line if place.line is None else place.line
+        return copy
 
     def reserve(
         self, slot: Slot, host: Host, role: Role, urgent: bool, spec: GroupSpec | None = None
@@ -160,6 +163,7 @@ class Roster:
         reserve = Reserve(copy.name, *place, rank, cores, memory_bytes, *flags, person, share)
         reserve.one_of_many, reserve.is_short = job.is_one_of_many, job.plan.steps <= _SHORT_STEPS
         reserve.is_early = second and not self._exact.is_computed
+        reserve.is_spare = second and host.load.draining and self._around.hosts.would_take(marks.group)
         self.send(copy, reserve)
         if not urgent:
             self._planned.add(copy)

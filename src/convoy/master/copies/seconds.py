@@ -9,7 +9,8 @@ only leaving its host. Or it is a twin: a copy of a pure working copy, from an i
 have given. See journal/two-copies.md.
 
 If no host has a group's platforms by the last row, its second copy may have other ones. Equal rows confirm
-the run all the same, and other rows count only against those platforms.
+the run all the same, and other rows count only against those platforms. But those of a host that
+`disputes` the group's platform count as any others do.
 """
 
 from collections import Counter
@@ -25,7 +26,7 @@ from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Event, Role
 from convoy.master.exact.marks import Stage
 from convoy.master.exact.run import ExactRun
-from convoy.master.placement import moves, repinning
+from convoy.master.placement import disputes, moves, repinning
 from convoy.master.placement.drawing import draw
 from convoy.master.placement.host import DEAD_S, UNREACHABLE_S, Host
 from convoy.master.runlog import ExchangeRecord
@@ -89,13 +90,17 @@ class Seconds:
             for slot in self._roster.slots
         )
 
+    def standstill(self, slot: Slot) -> str | None:
+        """Why the group's second copy gets no further, if its worker is stuck and saving waits for it."""
+        return None if slot.interim and not self._exact.is_computed else failure.stuck(slot.second)
+
     def lacks_host(self, slot: Slot) -> bool:
         """For a group that `is_owed`."""
         copy = slot.second
         if slot.seconding.trouble or failure.stuck(copy):
             return True
         if copy is None or copy.host.quiet_s >= UNREACHABLE_S:
-            return not self._candidates(slot)
+            return not (self.pairing.candidates(slot) or self.pairing.probing(slot))
         is_in_line = copy.host.name != slot.last_host and _is_full(copy.host, slot.marks.group)
         return (
             copy.is_queued
@@ -128,7 +133,7 @@ class Seconds:
     # Votes
 
     def _review_voters(self, slot: Slot) -> None:
-        only = voters.only(slot, self._hosts)
+        only = voters.only(slot, self._hosts, self._exact)
         self._exact.note_only_host(slot.marks, None if only and self._differences.parties(slot) else only)
 
     def review_lone_hosts(self) -> None:
@@ -141,6 +146,7 @@ class Seconds:
 
     def tick(self) -> None:
         for slot in self._roster.slots:
+            self._differences.review(slot)
             self._review_voters(slot)
             if self._is_owed_by_working_line(slot):
                 self._change_lines(slot)
@@ -189,7 +195,7 @@ class Seconds:
 
     def _place(self, slot: Slot) -> None:
         if self._exact.is_computed:
-            self._reserve(slot, self._draw(slot) or self._candidates(slot))
+            self._reserve(slot, self._draw(slot) or self.pairing.candidates(slot))
             if not slot.second and slot.working and not slot.working.host.runs(slot.marks.group):
                 self._make_room(slot)  # for the probe that puts its model on offer again
             if not slot.second:
@@ -239,13 +245,9 @@ class Seconds:
         drawn = drawn or draw(self._hosts, group, now_s)
         return self.pairing.of_use(slot, (host for host in drawn if voters.is_able(slot, host)))
 
-    def _candidates(self, slot: Slot) -> list[Host]:
-        """A draining host finishes what it has begun, if no other can."""
-        reachable = (host for host in voters.present(slot, self._hosts) if host.reachable)
-        return self.pairing.of_use(slot, reachable)
-
     def _willing(self, slot: Slot) -> list[Host]:
-        return [host for host in self._candidates(slot) if not host.load.draining]
+        """Before the last step."""
+        return [host for host in self.pairing.candidates(slot) if host.takes(slot.marks.group)]
 
     def _shunned(self, slot: Slot, candidates: list[Host]) -> Counter[Host]:
         """An open model can feel a machine or a disk that the working copy's host shares."""
@@ -262,9 +264,10 @@ class Seconds:
                 slot.second_line = slot.new_line  # its snapshots rest on one host's word
             shunned, now_s = self._shunned(slot, candidates), self._clock.now_s
             host = self._hosts.choose(slot.marks.group, candidates, shunned, now_s, orphan=True)
-            group = moved[host] if moved else None
+            group = moved[host] if moved else disputes.rivals_group(slot.marks.group, host, self._hosts)
             copy = self._roster.reserve(slot, host, Role.SECOND, urgent, group.spec if group else None)
             copy.moved, copy.is_queued, state.queued_s = group, True, state.queued_s or now_s
+            copy.is_trial = bool(moved)
             if urgent:
                 self.note_granted(copy)
 
@@ -302,7 +305,9 @@ class Seconds:
 
     def _tend(self, copy: Copy) -> None:
         slot, host, exact = copy.slot, copy.host, self._exact
-        if host.quiet_s >= DEAD_S and (copy.moved or any(each.steady for each in self._candidates(slot))):
+        if host.quiet_s >= DEAD_S and (
+            copy.moved or any(each.steady for each in self.pairing.candidates(slot))
+        ):
             self._roster.release(copy)
         elif exact.is_computed and not self._lacks_rows(slot) and not self._may_go_on(slot):
             self._roster.retire(copy)
@@ -374,11 +379,11 @@ class Seconds:
         if not copy.is_connected:
             self.replace(copy)
             if self.is_owed(slot):  # at once, or a queued run would get its seat
-                self._reserve(slot, self._candidates(slot))
+                self._reserve(slot, self.pairing.candidates(slot))
         elif is_computed and (unseated or host.name == slot.last_host):  # for the place that its run gives up
             self._make_room(slot)
         elif host.answered_s - copy.placed_s >= _ELSEWHERE_S:
-            others = (each for each in self._candidates(slot) if each is not host)
+            others = (each for each in self.pairing.candidates(slot) if each is not host)
             if not is_computed or any(not _is_full(each, slot.marks.group) for each in others):
                 self._roster.release(copy)
 
@@ -409,11 +414,11 @@ class Seconds:
         state.failed_on[copy.host, copy.host.session] += voters.TRIES if is_lasting else 1
         self._review_voters(slot)
         self._make_room(slot)
-        has_tried_all = all(state.lost_on[host] for host in self._candidates(slot))
+        has_tried_all = all(state.lost_on[host] for host in self.pairing.candidates(slot))
         if state.losses >= _TROUBLE_FROM_LOSSES and self._exact.is_computed and has_tried_all:
             state.trouble = failure.not_repeated(slot.marks, state.losses, copy.host.name, mishap)
         elif self.is_owed(slot):  # at once, or a queued run would get its seat
-            self._reserve(slot, self._candidates(slot), urgent=mishap.event is not Event.DECLINED)
+            self._reserve(slot, self.pairing.candidates(slot), urgent=mishap.event is not Event.DECLINED)
 
     # Interim copies
 

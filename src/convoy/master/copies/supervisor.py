@@ -60,7 +60,7 @@ def _is_level(second: Copy) -> bool:
 
 
 def _place(copy: Copy) -> Place:
-    return Place(copy.name, copy.host.name, copy.slot.history.lost_at)
+    return Place(copy.name, copy.host.name, copy.slot.history.lost_at, copy.line)
 
 
 def _leading_trail(slot: Slot) -> Trail:
@@ -138,7 +138,8 @@ class CopySupervisor:
         counted, inherited = max(tally.given.values(), default=-1), self._record.inherited
         counted = max(counted, self._record.unvoted_steps.get(marks.index, -1))
         if tally.trail and marks.real > max(counted, inherited.step if inherited and inherited.step else -1):
-            self._exact.note_given(marks, slot.working_line, (tally.trail, marks.real))
+            line = slot.working.line if slot.working else slot.working_line
+            self._exact.note_given(marks, line, (tally.trail, marks.real))
 
     def note_change(self) -> None:
         self._changed = True
@@ -147,7 +148,9 @@ class CopySupervisor:
         """The places, if they must be saved before any more rows are."""
         record, slots = self._record, self._roster.slots
         started = (s.second for s in slots if s.second and not (s.second.is_queued or s.second.is_waiting))
-        seconds = {c.slot.marks.index: Place(c.name, c.host.name, None) for c in started if not c.moved}
+        seconds = {
+            c.slot.marks.index: Place(c.name, c.host.name, None, c.line) for c in started if not c.moved
+        }
         lines = {slot.marks.index: (slot.working_line, slot.second_line) for slot in slots}
         needs = {slot.marks.index: slot.needs for slot in slots if slot.needs is not None}
         clocks = {slot.marks.index: slot.clocks for slot in slots if slot.clocks}
@@ -196,7 +199,7 @@ class CopySupervisor:
             return self._seconds.lacks_host(slot)
         if slot.history.trouble and self._has_work(slot) and slot.history.lost_at is not None:
             return True
-        if losses.reason(slot) and self._has_work(slot):
+        if (losses.reason(slot) and self._has_work(slot)) or self._seconds.standstill(slot):
             return True
         if copy and copy.host.quiet_s < UNREACHABLE_S:
             return False

@@ -8,10 +8,13 @@ from collections.abc import Iterator
 from itertools import islice
 
 from convoy.master.copies.copy import Slot
+from convoy.master.exact.run import ExactRun
+from convoy.master.placement import disputes
 from convoy.master.placement.host import DEAD_S, Host
 from convoy.master.placement.hosts import Hosts
 
 TRIES = 3  # a host that loses so many copies of a group with no progress cannot run it, until it dials again
+_READY, _SPARED, _UNABLE = range(3)
 
 
 def _failures(slot: Slot, host: Host) -> int:
@@ -23,32 +26,37 @@ def is_able(slot: Slot, host: Host) -> bool:
     return _failures(slot, host) < TRIES and not host.load.disk_failed
 
 
-def _may_vote(slot: Slot, host: Host) -> bool:
-    has_not_offered = not (host.connected or host.models)
-    return host.name not in slot.marks.votes.barred and (has_not_offered or host.could_hold(slot.marks.group))
+def _may_vote(slot: Slot, host: Host, hosts: Hosts) -> bool:
+    group, has_not_offered = slot.marks.group, not (host.connected or host.models)
+    return host.name not in slot.marks.votes.barred and bool(
+        has_not_offered
+        or host.could_hold(group)
+        or disputes.is_probing(group, host, hosts)
+        or disputes.rivals_group(group, host, hosts)
+    )
 
 
-def _is_up(slot: Slot, host: Host) -> bool:
-    return host.quiet_s < DEAD_S and _may_vote(slot, host)
+def _rank(slot: Slot, host: Host, exact: ExactRun | None) -> int:
+    """Hosts are asked only if none has a lower rank.
 
-
-def present(slot: Slot, hosts: Hosts) -> Iterator[Host]:
-    """Those that are up, or not yet given up. Hosts that drain count only if all able ones do.
-
-    If none is able, those that have failed least count. So each is tried in turn, until one has recovered.
+    One that drains is spared until the run has all its rows. Of those that are not able, the ones that have
+    failed least come first. So each is tried in turn, until one has recovered.
     """
-    own = hosts.by_supplier[slot.marks.group.supplier]
-    for may_drain in False, True:
-        is_found = False
-        for host in own:
-            if (may_drain or not host.load.draining) and is_able(slot, host) and _is_up(slot, host):
-                is_found = True
+    if not is_able(slot, host):
+        return _UNABLE + _failures(slot, host)
+    return _SPARED if host.load.draining and not (exact and exact.ready_step >= exact.end_step) else _READY
+
+
+def present(slot: Slot, hosts: Hosts, exact: ExactRun | None = None) -> Iterator[Host]:
+    """Those of the lowest rank that are up, or not yet given up. The first come with no full search."""
+    ranks = {}
+    for host in hosts.by_supplier[slot.marks.group.supplier]:
+        if host.quiet_s < DEAD_S and _may_vote(slot, host, hosts):
+            ranks[host] = _rank(slot, host, exact)
+            if ranks[host] == _READY:
                 yield host
-        if is_found:
-            return
-    failures = {host: _failures(slot, host) for host in own if _is_up(slot, host)}
-    fewest = min(failures.values(), default=0)
-    yield from (host for host, count in failures.items() if count == fewest)
+    if (lowest := min(ranks.values(), default=_READY)) != _READY:
+        yield from (host for host, rank in ranks.items() if rank == lowest)
 
 
 def enrolled(slot: Slot, hosts: Hosts) -> set[str]:
@@ -56,15 +64,15 @@ def enrolled(slot: Slot, hosts: Hosts) -> set[str]:
     supplier = slot.marks.group.supplier
     known = hosts.by_supplier[supplier]
     unmet = set(hosts.enrolled.get(supplier, ())).difference(host.name for host in known)
-    return unmet.union(host.name for host in known if _may_vote(slot, host)) - slot.marks.votes.barred
+    return unmet.union(host.name for host in known if _may_vote(slot, host, hosts)) - slot.marks.votes.barred
 
 
-def only(slot: Slot, hosts: Hosts) -> str | None:
+def only(slot: Slot, hosts: Hosts, exact: ExactRun) -> str | None:
     """The host whose word is enough for now, if there is one."""
     used = {copy.host for copy in (slot.working, slot.second) if copy}
     if sum(host.reachable and not host.load.draining for host in used) > 1:
         return None  # as is usual, and with no search
-    found = list(islice(present(slot, hosts), 2))
+    found = list(islice(present(slot, hosts, exact), 2))
     if len(found) > 1:
         return None
     if not found:

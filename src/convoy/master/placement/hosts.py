@@ -46,6 +46,7 @@ class Hosts:
         self._rested_s = 0.0  # its age when the other suppliers' hosts were last aged
         self._heard_of: dict[str, list[str]] = {}  # `heard`, by supplier
         self.enrolled: Mapping[str, Collection[str]] = {}  # by supplier: all its hosts, however long away
+        self.seconded: Mapping[str, Container[tuple[str, str]]] = {}  # by model: see `disputes`
         self._age_s = self._deaf_s = 0.0  # the latter: its age when it last heard none
         self._by_name: dict[str, Host] = {}
         self.by_supplier: defaultdict[str, list[Host]] = defaultdict(list)

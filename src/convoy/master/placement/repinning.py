@@ -4,6 +4,7 @@ from collections.abc import Hashable, Iterator
 
 from msgspec.structs import replace
 
+from convoy.master.placement import disputes
 from convoy.master.placement.host import Host
 from convoy.master.placement.hosts import Hosts
 from convoy.master.placement.refusals import PATIENCE_S, Count
@@ -27,7 +28,7 @@ class Absences:
     def review(self, hosts: Hosts, now_s: float) -> None:
         """Ends the counts of platforms that are back, or that no run waits for."""
         for key, (group, count) in list(self._counts.items()):
-            if not count.stands(now_s) or hosts.would_take(group):
+            if not count.stands(now_s) or hosts.would_take(group, disputes.outvoted(group, hosts)):
                 del self._counts[key]
 
 
@@ -35,11 +36,13 @@ def alternatives(job: Job, group: Group, hosts: Hosts) -> Iterator[tuple[Host, G
     """If no host has its platforms: those that have its builds, each with the group on its own platforms."""
     if job.bound_units is None or hosts.awaited:
         return
-    if hosts.would_take(group) or not hosts.has_heard_all_of(group):  # one that is away may have them
-        return
+    outvoted = disputes.outvoted(group, hosts)
+    if hosts.would_take(group, outvoted) or not hosts.has_heard_all_of(group):
+        return  # one that is away may have them
     # In one order, so that the runs of a batch get the same platform, whichever broker leads them.
     for host in sorted(hosts.by_supplier[group.supplier], key=lambda host: host.name):
-        if host.steady and not host.load.draining and (moved := _moved(group, host, job.bound_units)):
+        is_willing = host.steady and not host.load.draining and host.name not in outvoted
+        if is_willing and (moved := _moved(group, host, job.bound_units)):
             yield host, moved
 
 

@@ -8,7 +8,7 @@ from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Role
 from convoy.master.exact.run import Failure
-from convoy.master.placement import home_hosts, needs
+from convoy.master.placement import disputes, home_hosts, needs
 from convoy.master.placement.drawing import draw
 from convoy.master.placement.host import Host
 from convoy.master.placement.refusals import ASK_AGAIN_S, PATIENCE_S
@@ -60,6 +60,11 @@ class Reserving:
     def is_homeless(self, slot: Slot) -> bool:
         return not self._around.hosts.would_take(slot.marks.group, self._avoided(slot))
 
+    def _doubts(self) -> Iterator[str]:
+        for slot in () if self._under_way else self._slots:
+            if reason := disputes.reason_to_wait(slot.marks.group, self._around.hosts):
+                yield f"{', '.join(slot.marks.units)}: {reason}"
+
     def _refusals(self, slot: Slot) -> dict[str, Declined]:
         """Each host's answer. It lapses with the offer under which it was given."""
         return {host.name: why for host, (offer, why) in self._declined[slot].items() if offer is host.offer}
@@ -87,6 +92,7 @@ class Reserving:
         return {needs.of_model(group.supplier, unit.model) for unit in blamed or group.spec.units}
 
     def waits(self, stalled: bool) -> Iterator[str]:
+        yield from self._doubts()
         lacking = self._around.seats.lacking(self._job.id)
         for slot in self._slots:
             units, supplier = ", ".join(slot.marks.units), slot.marks.group.supplier
@@ -118,7 +124,7 @@ class Reserving:
         if any(not copy.is_connected or not copy.host.reachable for copy in copies) or self._must_yield():
             self.start_over()
         elif self.phase == "waiting" and now_s >= self._retry_s and not self.wants_admission:
-            if self.homeless():
+            if self.homeless() or any(self._doubts()):
                 self._around.seats.give_back(self._job.id)
                 self._around.seats.end_rest(self._job.id)  # a host's return will show that its stall is over
             else:

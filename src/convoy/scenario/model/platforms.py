@@ -10,6 +10,10 @@ def with_rows(platform: str, outputs: str, rows: str) -> str:
     return f"{platform}@{outputs}:{rows}"
 
 
+def has_rows(platform: str) -> bool:
+    return "@" in platform
+
+
 def agree(one: str, other: str) -> bool:
     """Whether they are alike as far as both go. Rows of different outputs tell nothing."""
     (one, _, seen), (other, _, other_seen) = one.partition("@"), other.partition("@")

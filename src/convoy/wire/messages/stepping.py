@@ -113,6 +113,7 @@ class Reserve(ForCopy):
     one_of_many: bool = False  # of a large batch, of which the host's queue holds only a few
     is_short: bool = False  # its run has few steps
     is_early: bool = False  # a second copy beside the working one, and not after it
+    is_spare: bool = False  # a second copy that its run can do without, so no drain waits for it
 
 
 class Start(ForCopy):

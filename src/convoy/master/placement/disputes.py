@@ -1,0 +1,67 @@
+"""Hosts that could check a platform which only one host has ever had. See journal/disputed-probes.md.
+
+A probe's rows are part of a platform. They set a kind of host apart once two hosts have given them. Until
+then they may be one host's error.
+"""
+
+from msgspec.structs import replace
+
+from convoy.master.placement.host import Host
+from convoy.master.placement.hosts import Hosts
+from convoy.scenario.model import platforms
+from convoy.scenario.model.plan import Group, UnitSpec
+from convoy.text import listed
+from convoy.wire.messages.unoffered import PREPARING
+
+
+def _is_doubted(group: Group, unit: UnitSpec, hosts: Hosts) -> bool:
+    seconded = hosts.seconded.get(f"{group.supplier}/{unit.model}", ())
+    return platforms.has_rows(unit.platform) and (unit.sha256, unit.platform) not in seconded
+
+
+def _has_doubt(group: Group, hosts: Hosts) -> bool:
+    return any(_is_doubted(group, unit, hosts) for unit in group.spec.units)
+
+
+def rivals_group(group: Group, host: Host, hosts: Hosts) -> Group | None:
+    """The group on this host's platforms, if they differ only in rows that no second host has given."""
+    units = []
+    for unit in group.spec.units:
+        offered = host.models.get((unit.model, unit.sha256))
+        own = offered.interface.platform if offered else unit.platform
+        is_disputed = platforms.dispute(own, unit.platform) and _is_doubted(group, unit, hosts)
+        units.append(replace(unit, platform=own) if is_disputed else unit)
+    moved = replace(group, spec=replace(group.spec, units=(*units,)))
+    is_rival = moved != group and host.could_hold(moved)
+    return moved if is_rival and hosts.may_take_later(group, ()) else None  # or the platform is just gone
+
+
+def is_probing(group: Group, host: Host, hosts: Hosts) -> bool:
+    """Whether it lacks only models that it is preparing, and its probe may be the second of one."""
+    lacking = [unit for unit in group.spec.units if (unit.model, unit.sha256) not in host.models]
+    is_coming = all(host.offer.unoffered.get(unit.model) == PREPARING for unit in lacking)
+    return is_coming and any(_is_doubted(group, unit, hosts) for unit in lacking)
+
+
+def outvoted(group: Group, hosts: Hosts) -> set[str]:
+    """The hosts with the group's platforms, if those are in doubt and two hosts have given a rival's."""
+    own = hosts.by_supplier[group.supplier] if _has_doubt(group, hosts) else []
+    rivals = [moved for host in own if host.reachable and (moved := rivals_group(group, host, hosts))]
+    is_lost = any(rivals.count(moved) > 1 or not _has_doubt(moved, hosts) for moved in rivals)
+    return {host.name for host in own if is_lost and host.runs(group)}
+
+
+def reason_to_wait(group: Group, hosts: Hosts) -> str | None:
+    """A run keeps its platforms once it has begun, so it does not begin while they may be outvoted."""
+    if not _has_doubt(group, hosts):
+        return None
+    up = [host for host in hosts.by_supplier[group.supplier] if host.reachable]
+    if probing := [host.name for host in up if is_probing(group, host, hosts)]:
+        return f"only one host has probed its model, and {listed(probing)} is still preparing it."
+    rivals = [host.name for host in up if rivals_group(group, host, hosts)]
+    if rivals and (outvoted(group, hosts) or not hosts.has_heard_all_of(group)):
+        return (
+            f"the probe on {listed(rivals)} gave other outputs than the one host with this run's platform."
+            " It waits for a majority, and then takes that platform, unless it names its own."
+        )
+    return None
