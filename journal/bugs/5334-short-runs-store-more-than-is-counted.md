@@ -1,11 +1,13 @@
-# 5334: Short runs store more than is counted (open)
+# 5334: Short runs stored more than was counted
 
 **Found** by a tester of the system's limits.
 
-**How it shows.** A run of two steps is admitted with 985 bytes, and stores 3,433. So a batch of many short runs can fill the disks.
+**How it showed.** A run of two steps was admitted with 985 bytes, and stored 3,433. So a batch of many short runs could fill the disks.
 
-**Cause.** Admission counts a run's job and rows, and none of its other records.
+**Cause.** Admission counted a run's job and rows, and none of its other records.
 
-**Fix.** None yet. It should reserve room for them all.
+**Fix.** `master/disk_room.py` counts every kind of record, and what the store takes for each.
 
-**Test.** `test_so_do_a_short_runs_other_records`, which is expected to fail.
+**Cost.** The shortest run is admitted with about 20 kB.
+
+**Test.** `test_so_do_short_runs`.

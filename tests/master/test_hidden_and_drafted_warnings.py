@@ -51,8 +51,7 @@ def test_hiding_them_reaches_a_run_under_way():  # bug 5338
     assert log.status().warnings["u1"].steps == shown
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5335: each record repeats the last")
-def test_with_one_seat_their_records_grow_no_faster_than_the_run():
+def test_with_one_seat_their_records_grow_no_faster_than_the_run():  # bug 5335
     def stored_bytes(steps):
         world = world_of(seats=1)
         log = world.submit(toys.ring(SUPPLIERS, steps), scouts=False)

@@ -115,6 +115,11 @@ class Logs(Engine):
         replica = self._held(log)
         return replica.readable if replica else 0
 
+    def stored_bytes(self, log: str) -> int:
+        """About what an unended log takes on the disk."""
+        replica = self._held(log)
+        return replica.head.stored_bytes if replica else 0
+
     def ended(self, log: str) -> bool:
         """Whether the END record is saved and can be read here."""
         replica = self._held(log)

@@ -86,6 +86,7 @@ class Head(Struct, omit_defaults=True, gc=False):
     end: int = 0  # the index of the END record
     rest: int = 0  # the index of the last REST record
     deleted: bool = False
+    stored_bytes: int = 0  # of a run that has not ended: what its records take, with any that were cut off
 
 
 SHELF_LOGS = 1024

@@ -8,9 +8,20 @@ from operator import itemgetter
 from msgspec import msgpack
 
 from convoy.log.messages import Retire, Summary, Trust
-from convoy.log.model import DIRECTORY, START, Cut, Head, Members, OwnKind, Position, Put, Reader, Record
+from convoy.log.model import (
+    DIRECTORY,
+    START,
+    Cut,
+    Head,
+    Members,
+    OwnKind,
+    Position,
+    Put,
+    Reader,
+    Record,
+)
 from convoy.log.outbox import Outbox
-from convoy.wire.formats.records import Kind
+from convoy.wire.formats.records import RECORD_COST_BYTES, Kind
 
 
 @dataclass(slots=True)
@@ -175,6 +186,8 @@ class Replica:
             head.rest = record.index
         elif record.kind == Kind.END:
             head.end = record.index
+        is_counted = not head.end and self.log != DIRECTORY
+        head.stored_bytes = (head.stored_bytes + RECORD_COST_BYTES + len(record.data)) * is_counted
         self.put(record)
 
     def put(self, record: Record) -> None:
@@ -194,6 +207,7 @@ class Replica:
         """Drops saved records too: of a log that is deleted, has moved away, or was rebuilt without them."""
         head = self.head
         head.length = first_index - 1
+        head.stored_bytes *= bool(head.length)
         head.saved, self.readable = min(head.saved, head.length), min(self.readable, head.length)
         head.epochs = tuple(start for start in head.epochs if start[1] < first_index)
         head.members = tuple(entry for entry in head.members if entry[0] < first_index)

@@ -13,6 +13,7 @@ from convoy.master.runlog import PlacesRecord, RunLog
 from convoy.master.surroundings import Clock
 from convoy.master.warning_count import WarningCount
 from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Plan
 from convoy.wire.formats import blocks
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages.status import Warnings
@@ -32,6 +33,11 @@ def gap_s(running: int) -> float:
     return max(_SAVE_S, running / _RECORDS_PER_S)
 
 
+def record_steps(plan: Plan) -> int:
+    """The rows of a full record."""
+    return min(_RECORD_BYTES // max(plan.row_cells * CELL_BYTES, 1) + 1, _RECORD_STEPS)
+
+
 class Saver:
     """Knows what one run has written, and what of that a majority has."""
 
@@ -40,7 +46,7 @@ class Saver:
         self._log = log
         self._rows = rows
         self._clock = clock
-        self.record_steps = min(_RECORD_BYTES // max(exact.plan.row_cells * CELL_BYTES, 1) + 1, _RECORD_STEPS)
+        self.record_steps = record_steps(exact.plan)
         self.written_step = exact.saved_step  # the last that it has appended as a saved row...
         self.logged_step = exact.stored_step  # ...and in either way
         self.warnings = WarningCount(exact.plan, log, exact.saved_step, exact.stored_step)

@@ -6,18 +6,20 @@ host of either hides that.
 See journal/warnings.md.
 """
 
-from collections import deque
+from collections import defaultdict, deque
 
 import msgspec
 from msgspec import Struct
 
 from convoy.master.exact.marks import UNLIMITED
-from convoy.master.runlog import RunLog
+from convoy.master.runlog import RunLog, Unreadable
 from convoy.scenario.model.plan import Plan
 from convoy.wire.formats.records import Kind
-from convoy.wire.formats.warned_steps import HIDDEN, Warned, WarnedSteps, pack, unpack
+from convoy.wire.formats.warned_steps import HIDDEN, Warned, WarnedSteps, joined, pack, unpack
 from convoy.wire.messages.status import Warnings
 from convoy.wire.messages.stepping import Attached, Beginning, Outputs
+
+_READ_BYTES = 4 << 20
 
 
 class WarningsRecord(Struct):
@@ -29,11 +31,33 @@ class WarningsRecord(Struct):
 
 
 class _Drafted(Struct):
-    """By group: the steps that warned, from this one on. It precedes the drafts that it covers."""
+    """The steps that warned, of the groups that have news. It precedes the drafts that it covers.
 
-    first_step: int = 0
+    It replaces what earlier records say of those groups from their first steps on. Marks rise, and each is at
+    least its record's last step. Up to 0.8.0 they were 0, and the newest record had all the unsaved steps.
+    """
+
+    first_step: int = 0  # only in those
     groups: dict[int, Warned] = {}
     known_steps: dict[int, int] = {}  # by group that replays an earlier run's rows: how far those are known
+    first_steps: dict[int, int] = {}
+
+
+def _unsaved_drafts(log: RunLog, last: tuple[int, bytes], saved_step: int) -> list[_Drafted]:
+    """The records that may speak of later steps, oldest first. Raises Unreadable."""
+    records, mark = [] if last[0] else [last], max(saved_step, 0) + 1
+    while mark <= last[0]:
+        if not (more := log.read(Kind.DRAFT_WARNINGS, mark, _READ_BYTES)):
+            raise Unreadable
+        records, mark = records + more, more[-1][0] + 1
+    return [_decode_drafted(data) for _, data in records]
+
+
+_decode_drafted = msgspec.msgpack.Decoder(_Drafted).decode
+
+
+def _end_step(first_step: int, bits: dict[int, int]) -> int:
+    return first_step + max(map(int.bit_length, bits.values()), default=0)
 
 
 def saved_warnings(log: RunLog, saved_step: int) -> WarningsRecord:
@@ -62,11 +86,25 @@ class WarningCount:
         self._written_steps: dict[int, int] = {}  # those as the log has them, or UNLIMITED...
         self.secure_steps: dict[int, int] = {}  # ...and as a majority has. Workers must keep later warnings
         self._unsaved_steps: deque[tuple[int, dict[int, int]]] = deque()  # by the index of their record
-        last = log.last(Kind.DRAFT_WARNINGS)
-        self._drafted = msgspec.msgpack.decode(last[1], type=_Drafted) if last else _Drafted()
-        if (count := stored_step + 1 - self._drafted.first_step) > 0 and stored_step > saved_step:
-            for group, warned in self._drafted.groups.items():
-                self._groups[group].put(self._drafted.first_step, count, self._bits(group, warned))
+        self._drafted_mark, self._drafted_known = 0, dict[int, int]()
+        self._drafted_ends: dict[int, int] = {}  # by group: the log has no warning from this step on
+        self._news_steps = [stored_step + 1] * len(plan.groups)  # the log may differ from these steps on
+        if last := log.last(Kind.DRAFT_WARNINGS):
+            self._drafted_mark, self._drafted_known = last[0], _decode_drafted(last[1]).known_steps
+            self._take_drafted(_unsaved_drafts(log, last, saved_step), stored_step)
+            if not self._drafted_mark:  # it will not be read beside a newer one
+                self._news_steps = [0] * len(plan.groups)
+
+    def _take_drafted(self, records: list[_Drafted], stored_step: int) -> None:
+        first, pieces = self._last_step + 1, defaultdict[int, list[tuple[int, dict[int, int]]]](list)
+        for each in records:
+            for group, warned in each.groups.items():
+                step = each.first_steps.get(group, each.first_step)
+                pieces[group].append((step, self._bits(group, warned)))
+        for group, own in pieces.items():
+            bits = joined(own, first)
+            self._groups[group].put(first, max(stored_step + 1 - first, 0), bits)
+            self._drafted_ends[group] = _end_step(first, bits)
 
     def _bits(self, group: int, warned: Warned | None) -> dict[int, int]:
         return unpack(warned, len(self._plan.groups[group].spec.units)) if warned else {}
@@ -88,13 +126,14 @@ class WarningCount:
 
     def expect_unknown(self, groups: list[int]) -> None:
         """These have warned in unsaved steps of an earlier run. The first copy to take one shows if there."""
-        known = self._drafted.known_steps
+        known = self._drafted_known
         self._known_steps = {group: max(known.get(group, 0), self._last_step) for group in groups}
         self.secure_steps, self._written_steps = dict(self._known_steps), dict(self._known_steps)
 
     def take(self, group: int, outputs: Outputs) -> None:
         """Of a block of new rows."""
         self._known_steps.pop(group, None)
+        self._news_steps[group] = min(self._news_steps[group], outputs.first_step)
         self._groups[group].put(outputs.first_step, outputs.count, self._bits(group, outputs.warned))
 
     def take_repeated(self, group: int, outputs: Outputs) -> None:
@@ -119,13 +158,18 @@ class WarningCount:
 
     def write_drafts(self, last_step: int) -> None:
         """Call it before the rows up to this step are appended as drafts."""
-        first = self._last_step + 1
-        packed = (pack(steps.get(first, max(last_step + 1 - first, 0))) for steps in self._groups)
-        groups = {group: warned for group, warned in enumerate(packed) if warned}
         known = self._written_steps = self._found_steps()
-        if (drafted := _Drafted(first * bool(groups), groups, known)) != self._drafted:
-            self._drafted = drafted
-            index = self._log.append(Kind.DRAFT_WARNINGS, 0, msgspec.msgpack.encode(drafted))
+        record = _Drafted(known_steps=known)
+        for group, steps in enumerate(self._groups):
+            first = max(self._news_steps[group], self._last_step + 1)
+            self._news_steps[group] = last_step + 1
+            bits = steps.get(first, max(last_step + 1 - first, 0))
+            if bits or self._drafted_ends.get(group, 0) > first:  # those were of rows that are lost or void
+                record.groups[group], record.first_steps[group] = pack(bits), first
+                self._drafted_ends[group] = _end_step(first, bits)
+        if record.groups or known != self._drafted_known:
+            self._drafted_mark, self._drafted_known = max(self._drafted_mark + 1, last_step), known
+            index = self._log.append(Kind.DRAFT_WARNINGS, self._drafted_mark, msgspec.msgpack.encode(record))
             self._unsaved_steps.append((index, known))
 
     def _found_steps(self) -> dict[int, int]:

@@ -174,18 +174,18 @@ def test_waiting_runs_reserve_disk_and_pin_their_builds():
     for machine in cluster.machines.values():
         machine.free_bytes = 50_000_000
     cluster.run(1)
-    assert "do not fit" in cluster.refusal(cluster.submission(cases(200, 10_000)))
+    assert "do not fit" in cluster.refusal(cluster.submission(cases(200, 4_000)))
     small = toys.ring(["ash"], 2)
     cut(cluster, ["birch-1"])
-    batch = batch_of(cluster.submit([small, small, *cases(100, 10_000)]))  # 32 MB
+    batch = batch_of(cluster.submit([small, small, *cases(100, 4_000)]))  # 32 MB
     cluster.demand(rq.Pause(batch))
     cluster.run(5)
-    assert "do not fit" in cluster.refusal(cluster.submission([ring(1_000_000)]))
+    assert "do not fit" in cluster.refusal(cluster.submission([ring(500_000)]))
     assert all(machine.broker._pinning._by_supplier["birch"] for machine in cluster.machines.values())
     cluster.demand(rq.Cancel(batch))
     cluster.run(5)
     assert not any(machine.broker._pinning._by_supplier for machine in cluster.machines.values())
-    assert cluster.submit([ring(1_000_000)])
+    assert cluster.submit([ring(500_000)])
 
 
 def test_a_fault_in_the_last_case_refuses_the_batch_and_too_many_cases_are_refused_at_once():
@@ -473,9 +473,9 @@ def test_no_more_waiting_runs_are_accepted_than_the_smallest_site_has_room_for()
     cluster["b9"].free_bytes = 50_000_000
     cut(cluster, ["birch-1"])
     cluster.run(6)
-    cluster.submit(cases(100, 10_000))  # 32 MB
+    cluster.submit(cases(100, 4_000))  # 32 MB
     cluster.run(2)
-    assert isinstance(cluster.ask(cluster.submission(cases(100, 10_000))), rq.Failure)
+    assert isinstance(cluster.ask(cluster.submission(cases(100, 4_000))), rq.Failure)
 
 
 def test_waiting_runs_reserve_no_room_on_a_full_disk_in_place_of_the_others():  # bug 2342
@@ -484,10 +484,10 @@ def test_waiting_runs_reserve_no_room_on_a_full_disk_in_place_of_the_others():  
         machine.free_bytes = 50_000_000 if name < "b4" else 2_000_000
     cut(cluster, ["birch-1"])
     cluster.run(6)
-    cluster.submit(cases(100, 10_000))  # 32 MB
+    cluster.submit(cases(100, 4_000))  # 32 MB
     cluster.run(2)
-    assert isinstance(cluster.ask(cluster.submission(cases(80, 10_000))), rq.Failure)
-    assert cluster.submit(cases(40, 10_000))
+    assert isinstance(cluster.ask(cluster.submission(cases(80, 4_000))), rq.Failure)
+    assert cluster.submit(cases(40, 4_000))
 
 
 def test_a_broker_keeps_no_ended_run_in_memory():  # bug 2343

@@ -128,7 +128,7 @@ def test_a_batch_must_fit_beside_what_is_promised_to_runs_under_way():
     for machine in cluster.machines.values():
         machine.free_bytes = 50_000_000
     cluster.run(1)
-    large = ring(1_000_000)  # 32 MB
+    large = ring(500_000)  # 16 MB, and as much for drafts
     runs = cluster.submit([large])
     assert "do not fit" in cluster.refusal(cluster.submission([large]))
     assert "do not fit" in cluster.refusal(rq.Check(pack_scenarios([large])))
@@ -196,7 +196,7 @@ def test_hosts_that_disagree_do_not_rewrite_the_directory():
 @pytest.mark.parametrize(("free_batches", "accepted"), [(1.5, 1), (2.5, 2)])
 def test_two_batches_at_once_are_not_both_promised_the_same_room(free_batches, accepted):
     cluster, scenario = Cluster(), ring(10_000_000)
-    size_bytes = cluster.demand(rq.Check(pack_scenarios([scenario]))).result_bytes
+    size_bytes = 2.03 * cluster.demand(rq.Check(pack_scenarios([scenario]))).result_bytes  # with drafts
     for machine in cluster.machines.values():
         machine.free_bytes = int(free_batches * size_bytes)
     cluster.run(1)
@@ -215,7 +215,7 @@ def test_a_submission_warns_of_the_nights_that_the_disks_have_left(
     free_batches, gap_days, retention_days, nights
 ):
     cluster, scenario = Cluster(), ring(10_000_000)
-    size_bytes = cluster.demand(rq.Check(pack_scenarios([scenario]))).result_bytes
+    size_bytes = 2.03 * cluster.demand(rq.Check(pack_scenarios([scenario]))).result_bytes  # with drafts
     for machine in cluster.machines.values():
         machine.free_bytes = int(free_batches * size_bytes)
         machine.broker.cluster.directory.retention_days = retention_days

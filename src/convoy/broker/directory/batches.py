@@ -18,7 +18,7 @@ class Slot(Struct, frozen=True, array_like=True):
 
     name: str
     steps: int
-    size_bytes: int  # of its log at the end, without compression
+    size_bytes: int  # the room for its log: see `master.disk_room`
     members: tuple[str, ...]  # its log's first members
     units: Raw  # an encoded dict of each unit's model
     has_rules: bool = False  # checks or figures

@@ -1,13 +1,18 @@
-"""The disk space that the runs held here have yet to take."""
+"""The disk space that the runs held here have yet to take.
+
+A run can outgrow the room that it was admitted with, if its rows are taken back again and again, or it is so
+slow that each record has few. It then goes on only while most of its brokers' disks can keep their promises.
+"""
 
 from collections import Counter, deque
 from collections.abc import Callable
 from itertools import takewhile
 
-from convoy.broker.base.replica_placement import Placer
+from convoy.broker.base.replica_placement import Placer, majority
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.batches import Batch, DiskUse
 from convoy.log.model import DIRECTORY
+from convoy.master.disk_room import ROW_COPIES
 from convoy.wire.formats.records import Kind
 
 LUMPS = 500  # in which waiting runs are tried on the disks
@@ -20,18 +25,22 @@ _DAY_S = 86_400
 _PACE_DAYS, _WARNING_DAYS = 7, 14  # a week's batches give the pace at which the disks fill
 
 
-def placer(cluster: Cluster) -> Placer:
-    """By the brokers' heartbeats."""
-    topology, peers = cluster.topology(), cluster.peers
-    machines = topology.machines
+def _room_bytes(cluster: Cluster) -> dict[str, int]:
+    """By machine, from the brokers' heartbeats: the room that is promised to no run."""
+    machines = cluster.topology().machines
     free_bytes: dict[str, int] = {}
     promised_bytes: Counter[str] = Counter()
-    for name, beat in peers.beats.items():
+    for name, beat in cluster.peers.beats.items():
         if name in machines and beat.state != "disk failed":  # that is placed on last, and counted as down
             # Brokers on one machine are taken to share a disk.
             free_bytes[machines[name]] = max(beat.free_bytes, free_bytes.get(machines[name], 0))
             promised_bytes[machines[name]] += beat.promised_bytes
-    room_bytes = {each: int(free * _USABLE_SHARE) - promised_bytes[each] for each, free in free_bytes.items()}
+    return {each: int(free * _USABLE_SHARE) - promised_bytes[each] for each, free in free_bytes.items()}
+
+
+def placer(cluster: Cluster) -> Placer:
+    topology, peers, room_bytes = cluster.topology(), cluster.peers, _room_bytes(cluster)
+    machines = topology.machines
     masters = {name: beat.masters for name, beat in peers.willing().items() if name in machines}
     spared = cluster.spared()
     fit_to_lead = {name: beat for name, beat in peers.fit_to_lead().items() if name != spared}
@@ -82,6 +91,8 @@ class DiskBudget:
         """`counted` is called once `promised_bytes` includes every batch that the directory has."""
         self.promised_bytes = 0  # what the runs held here have yet to write
         self.counted_batches = 0
+        self.cramped: dict[str, list[str]] = {}  # the outgrown runs that must wait, each for these brokers
+        self._cluster = cluster
         self._counted = counted
         self._name = cluster.name
         self._logs = cluster.logs
@@ -118,7 +129,8 @@ class DiskBudget:
         self._counted()
 
     async def update(self) -> int:
-        """Bring `promised_bytes` up to date, and count the runs held here."""
+        """Bring `promised_bytes` and `cramped` up to date, and count the runs held here."""
+        outgrown = []
 
         def measure(run: str) -> None:
             unwritten_bytes = 0
@@ -128,12 +140,30 @@ class DiskBudget:
                 and self._directory.log_fate(run) == "committed"
             ):
                 _, slot = self._directory.slot(run)
+                left_bytes = slot.size_bytes - self._logs.stored_bytes(run)
                 unsaved_rows = slot.steps - self._logs.last_mark(run, Kind.ROWS)
-                unwritten_bytes = slot.size_bytes * unsaved_rows // (slot.steps + 1)
+                share_bytes = slot.size_bytes * unsaved_rows // (slot.steps + 1)
+                # Drafts have used some of that share, but the rows themselves are still to come.
+                unwritten_bytes = max(min(share_bytes, left_bytes), share_bytes // ROW_COPIES)
+                if left_bytes < 0 and not self._directory.is_table(run):
+                    outgrown.append(run)
             self.promise(run, unwritten_bytes)
 
         await self._tasks.sliced(list(self._unwritten_bytes), _MEASURES_A_SLICE, measure)
+        self.cramped = self._cramped(outgrown) if outgrown else {}
         return len(self._logs.awake()) + self._logs.shelved_counts().total() - self._logs.holds(DIRECTORY)
+
+    def _cramped(self, outgrown: list[str]) -> dict[str, list[str]]:
+        machines, room_bytes = self._cluster.topology().machines, _room_bytes(self._cluster)
+        room = {name: room_bytes[machine] for name, machine in machines.items() if machine in room_bytes}
+        found = {}
+        for run in outgrown:
+            members = self._logs.members(run)
+            heard = sorted(room.keys() & members)
+            short = [name for name in heard if room[name] < 0]
+            if short and len(heard) - len(short) < majority(members):
+                found[run] = short
+        return found
 
     def promise(self, run: str, size_bytes: int) -> None:
         self.promised_bytes += size_bytes - self._unwritten_bytes.get(run, 0)

@@ -119,7 +119,7 @@ class LocalRuns:
         room.resume(self._is_paused)
         self._masters.shares.clear()
         self._masters.shares.update(self._directory.shares)
-        if self._directory.pauses:
+        if self._directory.pauses or self._disk_budget.cramped:
             for run in list(filter(self._is_paused, self.led)):
                 self._pause_led(run)
             unpaused = (run for run in room.waiting if room.rests.get(run) != _PAUSED)
@@ -369,7 +369,11 @@ class LocalRuns:
         return all(self._logs.last_mark(run, kind) < 0 for kind in (Kind.ROWS, Kind.PLACES))
 
     def _is_paused(self, run: str) -> bool:
-        return split(run)[0] in self._directory.pauses and not self._directory.cancellation(run)
+        is_held = split(run)[0] in self._directory.pauses or run in self._disk_budget.cramped
+        return is_held and not self._directory.cancellation(run)
+
+    def awaited_for_disks(self, run: str) -> list[str]:
+        return self._disk_budget.cramped.get(run, [])
 
     def _resumes(self, run: str) -> bool:
         return not self._directory.cancellation(run) and self.is_placeless(run)

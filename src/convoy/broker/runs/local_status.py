@@ -6,6 +6,7 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.directory_log import confirmed
 from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.status import pause_note
+from convoy.text import listed
 from convoy.wire.messages.peers import Findings, Survey
 from convoy.wire.messages.status import RunStatus
 
@@ -84,6 +85,12 @@ class Reporter:
             status.state = "queued"
             if act := self._directory.pauses.get(status.batch):
                 waits = [pause_note(act, status.batch)]
+            elif brokers := self._held.awaited_for_disks(run):
+                status.state, status.waiting_for = "stalled", brokers
+                waits = [
+                    f"It needs more disk than it was admitted with, and waits for room on {listed(brokers)}. "
+                    "Other runs' ends may free some, and `convoy delete` does."
+                ]
         elif rest:
             if rest.suppliers:
                 status.state, status.waiting_for = "stalled", sorted(rest.suppliers)

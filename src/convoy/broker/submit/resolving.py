@@ -21,10 +21,11 @@ from convoy.broker.submit.families import SHARING, Families, Member
 from convoy.broker.submit.parents import MOST_PARENTS, Brancher, Parents
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import MAX_RECORD_BYTES
+from convoy.master import disk_room
 from convoy.master.footprint import footprint_bytes
 from convoy.scenario.model import limits, own_models
 from convoy.scenario.model.definition import Scenario, at
-from convoy.scenario.model.interface import CELL_BYTES, Interface
+from convoy.scenario.model.interface import Interface
 from convoy.scenario.model.plan import Group, GroupSpec, Plan, UnitSpec
 from convoy.scenario.model.within import Within
 from convoy.scenario.resolve import build_remarks, dates, formers
@@ -51,9 +52,6 @@ _PIECE_RUNS = 16
 _PIECE_BYTES = 256 << 10
 _PART_RUNS = 1024
 _KEPT_BYTES = 8 << 20
-# Of disk for an input with a band, which is rounded and so packs well. Its span's record also repeats the
-# coupled signals, for which only the rows' own packing leaves room. See journal/within.md.
-_BANDED_BYTES = 2
 
 
 class Order(Struct):
@@ -90,11 +88,15 @@ class Resolved(Struct, gc=False):
     memory_bytes: int = 0
     loops: Loops = ()
     coupling: Within | None = None
+    log_bytes: int = 0  # beside its job
+
+    @property
+    def size_bytes(self) -> int:
+        return self.job_bytes + self.log_bytes
 
     def slot(self, members: tuple[str, ...]) -> Slot:
-        size_bytes, units = self.result_bytes + self.job_bytes, Raw(self.units)
         facts = self.has_rules, self.memory_bytes, self.loops, self.coupling
-        return Slot(self.name, self.steps, size_bytes, members, units, *facts)
+        return Slot(self.name, self.steps, self.size_bytes, members, Raw(self.units), *facts)
 
 
 class Uses(Struct, tag=True):
@@ -379,12 +381,12 @@ def _job(order: Order, index: int, scenario: Scenario, plan: Plan, branch: Branc
 
 def facts_of(plan: Plan, job_bytes: int, shared: dict[str, int]) -> _Facts:
     models = {unit.name: f"{supplier}/{unit.model}" for supplier, unit in plan.unit_specs()}
-    row_bytes = (plan.row_cells - plan.banded_cells) * CELL_BYTES + plan.banded_cells * _BANDED_BYTES
-    result_bytes = (plan.steps + 1) * row_bytes
+    result_bytes = disk_room.result_bytes(plan)
     units = msgspec.msgpack.encode(models)
     memory_bytes = footprint_bytes(plan, job_bytes, shared)
     run = Resolved(b"", job_bytes, "", plan.steps, result_bytes, units, bool(plan.rules), memory_bytes)
     run.loops, run.coupling = loops_of(plan), plan.coupled.within if plan.coupled else None
+    run.log_bytes = disk_room.log_bytes(plan)
     return _Facts(plan, run, notes(plan), structs.replace(sketch(plan), name=""))
 
 

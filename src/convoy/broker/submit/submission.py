@@ -397,8 +397,7 @@ class Submissions:
 
         def place(index: int) -> None:
             name, each = logs[index]
-            size_bytes = each.result_bytes + each.job_bytes
-            slots[index] = each.slot(placer.place(name or str(index), size_bytes, each.loops))
+            slots[index] = each.slot(placer.place(name or str(index), each.size_bytes, each.loops))
 
         def try_lump(first: int) -> None:
             kinds = later.kind_of[first :: disk_budget.LUMPS]

@@ -10,6 +10,8 @@ from msgspec import Struct
 from convoy.scenario.model.definition import Original
 from convoy.scenario.model.plan import Plan
 
+RECORD_COST_BYTES = 256  # what a store takes for a record beside its data: its row and three index entries
+
 
 class Kind(IntEnum):
     """Kinds below 16 belong to the log itself."""
@@ -24,7 +26,7 @@ class Kind(IntEnum):
     WARNINGS = 22  # the units' counts, if they have changed, before the ROWS of that mark; the newest counts
     INPUT_SUMS = 23  # by which images are checked, after the rows that they cover; the newest counts
     DRAFT_ROWS = 24  # rows that only one copy has given. Only masters read them: see `master.drafts`
-    DRAFT_WARNINGS = 25  # the steps of those rows that warned, before the rows; the newest counts
+    DRAFT_WARNINGS = 25  # the steps of those rows that warned, before the rows: see `warning_count`
     ACCEPTED = 26  # a span of a coupled run, before any real unit takes it: see `master.within.span_log`
     KEPT = 27  # the states that suppliers keep of it: see `master.copies.keeps`. The newest counts
     INHERITED = 31  # empty. It follows the records that were copied from a run that lost its brokers

@@ -29,6 +29,21 @@ def unpack(warned: Warned, unit_count: int) -> dict[int, int]:
     return {unit: int.from_bytes(own, "little") for unit, own in bits.items()}
 
 
+def joined(blocks: list[tuple[int, dict[int, int]]], first_step: int) -> dict[int, int]:
+    """One block from this step on. Each of the others has a first step, and replaces all from there on.
+
+    It joins bytes, since whole numbers would be copied once for each block.
+    """
+    units = {unit: bytearray() for _, bits in blocks for unit in bits}
+    for step, bits in blocks:
+        at, odd = divmod(max(step - first_step, 0), 8)
+        for unit, held in units.items():
+            kept = held[at] % (1 << odd) if at < len(held) else 0
+            own = kept | _shifted(bits.get(unit, 0), min(step - first_step, odd))
+            held[at:] = bytes(max(at - len(held), 0)) + own.to_bytes((own.bit_length() + 7) // 8, "little")
+    return {unit: own for unit, held in units.items() if (own := int.from_bytes(held, "little"))}
+
+
 class WarnedSteps:
     """A sliding range of steps. A block is a whole number a unit, whose lowest bit is its first step."""
 
