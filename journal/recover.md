@@ -93,4 +93,4 @@ On one core, from three stores into three:
 These are single runs on a shared machine, with synthetic records. Memory does grow with the number of archived runs, as their statuses are held.
 
 Everybody must be invited again. Snapshots were signed under the old root, so units replay from step 0.
-A log whose head is damaged in every store is reported as lost, though its records may be intact: without the head, nothing says which of them were cut off.
+A log whose head is damaged in every store was reported as lost, until [5352](bugs/5352-recover-needs-a-logs-head.md).

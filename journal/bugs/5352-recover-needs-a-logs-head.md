@@ -1,11 +1,12 @@
-# 5352: `recover` gives up records whose head is damaged everywhere (open)
+# 5352: `recover` gave up records whose head was damaged everywhere
 
 **Found** by a review of the journal, which had admitted it.
 
-**How it shows.** By reading: a run is reported as lost if the head of its log is damaged in every store, though its records may be intact.
+**How it showed.** One damaged row of `heads` in the only store left made a finished run lost, though all its records were intact. If it was the directory's, batches lost their keys and `keep`s.
 
-**Cause.** Without the head, nothing says which records were cut off: see [recovering](../recover.md).
+**Cause.** Without the head, nothing seemed to say which records had been cut off: see [recovering](../recover.md).
 
-**Fix.** None yet. Records on which most stores agree might be kept.
+**Fix.** The store does say so, in its table `litter`. And each record has its epoch, of which the first is always a list of members. `lost_head` makes a head from those, and stops wherever the records might be of two histories.
+It claims that none is saved, so a directory without a head deletes and cancels nothing. The store is still named as damaged, and the exit status is 1.
 
-**Test.** None.
+**Test.** `tests/broker/recover/test_lost_heads.py`, on real stores.

@@ -10,6 +10,9 @@ from pathlib import Path
 from shutil import copyfile
 from typing import Any
 
+from msgspec import msgpack
+
+from convoy.broker.recover import lost_head
 from convoy.broker.storage import sqlite_store
 from convoy.errors import Refused
 from convoy.log.model import Record
@@ -43,7 +46,7 @@ def _files(folder: Path, seen: set[Path]) -> Iterator[Path]:
 
 
 class OldStore:
-    """Whatever is damaged in it counts as missing."""
+    """Whatever is damaged in it counts as missing, but for a head that its records can replace."""
 
     def __init__(self, path: Path, scratch: Path | None, held: ExitStack) -> None:
         """It stays open until `held` is closed, and no broker can start on it meanwhile.
@@ -77,13 +80,26 @@ class OldStore:
         self.cluster = sqlite_store.read_cluster(self._query)
 
     def logs(self) -> list[str]:
-        rows = self._query(f"SELECT CAST(name AS BLOB) FROM heads WHERE {sqlite_store.IS_NO_SPARE}")
-        names = [(name or b"").decode(errors="replace") for (name,) in rows]
-        self.is_damaged |= not all(map(self.head, names))
-        return names
+        names = self._names(f"SELECT CAST(name AS BLOB) FROM heads WHERE {sqlite_store.IS_NO_SPARE}")
+        self.is_damaged |= not all(sqlite_store.read_head(self._query, name) for name in names)
+        if self.is_damaged:  # which may hide a head's very name
+            names += self._names("SELECT DISTINCT CAST(log AS BLOB) FROM records")
+        return list(dict.fromkeys(names))
+
+    def _names(self, sql: str) -> list[str]:
+        return [(name or b"").decode(errors="replace") for (name,) in self._query(sql)]
 
     def head(self, log: str) -> bytes | None:
-        return sqlite_store.read_head(self._query, log)
+        return sqlite_store.read_head(self._query, log) or self._head_from_records(log)
+
+    def _head_from_records(self, log: str) -> bytes | None:
+        indexes = self._query("SELECT idx FROM records WHERE log = ? ORDER BY idx", log)
+        end = sqlite_store.read_litter(self._query, log) if indexes else None
+        kept = (index for (index,) in indexes if isinstance(index, int) and (end is None or index < end))
+        if not (head := lost_head.head_of(self.record(log, index) for index in kept)).length:
+            return None
+        self.is_damaged = True
+        return msgpack.encode(head)
 
     def record(self, log: str, index: int) -> Record | None:
         return sqlite_store.read_record(self._query, log, index)

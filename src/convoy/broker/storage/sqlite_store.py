@@ -464,6 +464,12 @@ def read_head(query: Callable[..., list[Any]], log: str, row: str = "") -> bytes
     return next((data for crc, data in rows if data and crc == _crc(log.encode(), data)), None)
 
 
+def read_litter(query: Callable[..., list[Any]], log: str) -> int | None:
+    """The index from which a log's rows are no longer its records, if any such rows are left."""
+    rows = query("SELECT crc, CAST(data AS BLOB) FROM litter WHERE name = ?", log)
+    return next((int(data) for crc, data in rows if data and crc == _crc(log.encode(), data)), None)
+
+
 def read_cluster(query: Callable[..., list[Any]]) -> str:
     """The id of the store's cluster. Empty if no release after 0.6.0 has written to it."""
     rows = query("SELECT crc, CAST(data AS BLOB) FROM broker WHERE name = 'cluster'")
