@@ -1,11 +1,11 @@
-# 5348: `deploy` overwrites an edited prune service (open)
+# 5348: `deploy` overwrote an edited prune service
 
 **Found** by a tester of the operator's tools.
 
-**How it shows.** An operator gives the service a bucket's keys. The next `convoy deploy` exits with 0, and the edit is gone.
+**How it showed.** An operator gave the service a bucket's keys. The next `convoy deploy` exited with 0, and the edit was gone.
 
-**Cause.** The timers' files are not among those that are checked for edits (2281).
+**Cause.** The timer, its service and its profile were not among the files that are checked for edits (2281).
 
-**Fix.** None yet. They should be.
+**Fix.** They are now. And keys need no edit since [5351](5351-the-prune-timer-has-the-brokers-key.md).
 
-**Test.** `test_writing_again_loses_no_edit_of_it`, which is expected to fail.
+**Test.** `test_writing_again_loses_no_edit_of_it`.

@@ -1,11 +1,11 @@
-# 5351: The prune timer has the brokers' key (open)
+# 5351: The prune timer had the brokers' key
 
 **Found** by a review of the operator's tools.
 
-**How it shows.** By reading: the manual says that the brokers' key to a bucket needs no right to delete. With such a key in `broker.toml`, the timer can never remove a file.
+**How it showed.** The manual says that the brokers' key to a bucket needs no right to delete. With such a key in `broker.toml`, the timer could never remove a file.
 
-**Cause.** `_write_pruner` in `fleet/deploy.py` gives the service that file as its `--config`.
+**Cause.** The service reads that file, whose keys go before the environment's.
 
-**Fix.** None yet. The service should have a key of its own.
+**Fix.** `prune` takes keys from `CONVOY_PRUNE_KEYS` first, and the service reads that from a file that only root need read. A key in the deployment's files would have been readable by the brokers.
 
-**Test.** None.
+**Test.** `test_it_prunes_with_its_own_keys`.

@@ -16,6 +16,9 @@ _WRITTEN = (
     "machines/*/*/broker.toml",
     "machines/*/*/host.toml",
     "machines/*/systemd/convoy-*.service",
+    "machines/*/timers/convoy-*.service",
+    "machines/*/timers/convoy-*.timer",
+    "machines/*/prune.toml",
     "customers/*.toml",
     "operator.toml",
 )
@@ -39,8 +42,8 @@ def protected(out: Path) -> Iterator[None]:
         raise Refused(f"{record}: is damaged, so delete it: {error}") from None
     if edited := sorted(name for name, now in _sums(before).items() if sums.get(name, now) != now):
         raise Refused(
-            f"{out}: edits to {listed(edited)} would be lost; put those settings in the description, "
-            "and move each such file away"
+            f"{out}: edits to {listed(edited)} would be lost; put those settings in the description or in a "
+            "systemd drop-in, and move each such file away"
         )
     kept = {name: out / f"{name}.before-{now[:8]}" for name, now in _sums(before).items() if name not in sums}
     for name, path in kept.items():

@@ -43,6 +43,8 @@ After=network-online.target
 [Service]
 Type=oneshot
 User={user}
+# For CONVOY_PRUNE_KEYS. Only root need read it, so the brokers get no key that may delete.
+EnvironmentFile=-/etc/convoy/prune.env
 ExecStart={command}
 NoNewPrivileges=yes
 UMask=0077

@@ -71,6 +71,18 @@ def places(setting: Setting, path: Path | None = None) -> list[Place]:
     ]
 
 
+def with_keys(found: list[Place], keys: str) -> list[Place]:
+    """`keys` has ID:SECRET for each bucket, in order, between spaces. Raises ValueError."""
+    pairs, buckets = [each.partition(":") for each in keys.split()], [p for p in found if not p.is_folder]
+    if len(pairs) != len(buckets) or not all(key and secret for key, _, secret in pairs):
+        raise ValueError(f"must have one ID:SECRET for each bucket ({len(buckets)}), between spaces")
+    own = {
+        place: structs.replace(place, access_key_id=key, secret_access_key=secret)
+        for place, (key, _, secret) in zip(buckets, pairs, strict=True)
+    }
+    return [own.get(place, place) for place in found]
+
+
 def open_all(setting: Setting) -> dict[str, Store]:
     return {each.name: each.open() for each in places(setting)}
 

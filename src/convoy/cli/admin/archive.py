@@ -1,5 +1,6 @@
 """`convoy archive`: what only an operator does to an archive. Brokers only add files to it."""
 
+import os
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -17,6 +18,8 @@ from convoy.text import listed
 from convoy.wire.messages import admin
 
 app = typer.Typer(no_args_is_help=True, help="Make an archive, or free it of what was deleted.")
+
+_PRUNE_KEYS = "CONVOY_PRUNE_KEYS"
 
 Config = Annotated[
     Path | None,
@@ -39,17 +42,19 @@ def _ask_same(cluster: str, config: Path | None, profile: Path | None) -> admin.
     return answer
 
 
-def _find(config: Path | None, profile: Path | None) -> tuple[str, list[settings.Place]]:
+def _find(config: Path | None, profile: Path | None, keys: str = "") -> tuple[str, list[settings.Place]]:
     """The cluster's id, and its archives."""
     from convoy.broker.cluster.config import load
     from convoy.wire.trust.identity import Credentials
 
     if config:
         broker = load(config)
-        cluster, places = Credentials.load(broker.credentials).cluster, settings.places(broker.archive)
+        cluster = Credentials.load(broker.credentials).cluster
+        places = _with_keys(settings.places(broker.archive), keys)
     else:
         answer = _ask(profile)
-        cluster, places = answer.cluster, msgspec.convert(answer.places, list[settings.Place])
+        cluster = answer.cluster
+        places = _with_keys(msgspec.convert(answer.places, list[settings.Place]), keys)
         try:
             settings.check([*places], is_redundant=True)
         except ValueError as error:
@@ -57,6 +62,13 @@ def _find(config: Path | None, profile: Path | None) -> tuple[str, list[settings
     if not places:
         raise Refused(f"{config or 'the brokers'}: no archive is named; set `archive` in broker.toml")
     return cluster, places
+
+
+def _with_keys(places: list[settings.Place], keys: str) -> list[settings.Place]:
+    try:
+        return settings.with_keys(places, keys) if keys else places
+    except ValueError as error:
+        raise Refused(f"{_PRUNE_KEYS}: {error}") from None
 
 
 def _fail(problems: list[str]) -> None:
@@ -86,7 +98,7 @@ def prune(
     as_json: Json = False,
 ) -> None:
     """Remove the batches and the rows that the running cluster lists as deleted or expired."""
-    cluster, places = _find(config, profile)
+    cluster, places = _find(config, profile, os.environ.get(_PRUNE_KEYS, ""))
 
     ask = partial(_ask_same, cluster, config, profile)
     shelves = {place.name: Shelf(place.open(), cluster) for place in places}
