@@ -20,6 +20,7 @@ No rule can tell those apart, so something has to give.
 | Grant a change only once every run's brokers have it | No host can be revoked while any run lacks its majority, which is when an operator may most need to. |
 | Ask the hosts whether they hear the directory | The revoked one would lie. Others may be cut off along with the brokers. |
 | Compute on, and save nothing | The revoked host still gets the customer's signals. |
+| Go on while most of *all* brokers are heard and follow no master, and let the directory grant only while it hears most of all | Not built. It would be safe, as the two halves meet. But with `a` and `b` alone alive, no host could be revoked and no batch paused. It moves the trouble to another fault, and gains nothing with three brokers. |
 | **Stop after 10 s** | Time, in a fault that takes most of the directory's members. Chosen. |
 
 ## One link

@@ -1,6 +1,8 @@
-# 2343: A broker's memory grows with its ended runs
+# 2343: A broker's memory grew with its ended runs
 
-**Open.** Found by a review of 7361b0ec's documents and journal, as K19. [The figures](../late-admission.md#measured) are for 100,000 ended logs.
+**Fixed** by [shelves](../years.md): at a million ended runs, a reboot of all takes 5 s and 92 MB. What still grows is a refill's memory (4620) and a start's time for each batch (4621). The rest describes the time before.
+
+Found by a review of 7361b0ec's documents and journal, as K19. [The figures](../late-admission.md#measured) are for 100,000 ended logs.
 
 **Cause.** Each ended log keeps its head in memory, and is named in every merge after a reboot. Only deleting or archiving ends that, and neither happens by default.
 
@@ -13,4 +15,4 @@
 | Leaving ended logs out of merges | That is how an emptied or restored broker learns what it has lost. |
 | Packing a part's ended runs into one log | It would end both. It changes the stored format, and every path that reads, deletes, repairs or restores a run. The archive already does as much. |
 
-**Test.** `test_a_broker_keeps_fewer_logs_in_memory_than_it_has_ended_runs` in `tests/broker/admission/test_admission.py` is expected to fail.
+**Test.** `test_a_broker_keeps_no_ended_run_in_memory` in `tests/broker/admission/test_admission.py`.

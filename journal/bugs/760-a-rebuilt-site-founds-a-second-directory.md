@@ -1,4 +1,4 @@
-# 760. A rebuilt site that has all the founders, and is cut off, founds a second directory (no longer a loss)
+# 760. A rebuilt site that has all the founders, and is cut off, founds a second directory (open on a cluster's first day)
 
 **How it showed.** In a simulation by the author of [sites](../sites.md), the directory's three first members were in one site, which the directory had left. They started with empty disks and credentials that had no
 count of commits, and for over 3 s reached no other broker and no host. They founded a cluster. Once the cut healed, all brokers halted, and the override would have kept the new, empty directory.
@@ -25,10 +25,19 @@ Each broker judges its own store. Whatever was granted is on a majority, which t
 
 On real brokers it first did nothing, as they note their boots in the directory, and that entry was not listed. It costs one field in heartbeats.
 
-**Left, and why it must wait.** Founders that start from the very files of their first start still found a second cluster, as [nothing tells the two apart](../losses-nobody-can-see.md).
-If a client or host has then used it, each history has something that was confirmed and that the other lacks: a batch, a revocation, or an owner's closing. Any choice undoes one, and neither age nor size says which:
-an operator who wipes the founders to begin anew, and forgets two brokers, gives the same stores. So the operator chooses, and accepts that loss.
-A client that has only read from the second cluster has its receipt, and can still halt the first with it until an override. That client has been told that its runs are unknown.
+That rule went with the overrides, in 0.7.0.
 
-**Tests.** Those that use `with_a_rebuilt_site_that_is_cut_off` in `tests/broker/upkeep/test_sites.py`. The one in which the operator must choose now uses the second cluster first.
-`test_rebuilt_founders_that_are_cut_off_call_no_run_unknown` in `tests/broker/restore/test_second_cluster.py` shows what is left, and is expected to fail.
+**Fourth fix.** Founders that start from the very files of their first start have only the date to tell the two apart. If the cluster's root is over a day old, and they know of no host and no batch, they stay in doubt until an operator vouches.
+They then grant nothing, take no host's terms and call no run unknown, so emptying them loses nothing. That needs no new file, and so covers every cluster that exists.
+
+| Option | Verdict |
+| --- | --- |
+| Every founding needs an operator's command | It would leave no case, but break every script that installs a cluster, for a fault that takes added sites, a reinstallation and a cut at once. |
+| The first request of an operator's unused profile counts as that command | An operator who has restored the deployment's folder too would found the second cluster by `broker list`. |
+| **Only a late founding needs it** | Chosen. |
+
+**Cost.** A cluster that first starts over a day after `convoy deploy` needs one `convoy broker vouch`. So does one of that age that reboots before it has had any host or batch.
+
+**Left.** The same within a cluster's first day, unless `deploy` was run again.
+
+**Tests.** `tests/broker/restore/test_second_founding.py`, where the first day is expected to fail, and those that use `with_a_rebuilt_site_that_is_cut_off` in `tests/broker/upkeep/test_sites.py`.

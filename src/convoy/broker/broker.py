@@ -141,7 +141,7 @@ class Broker:
             name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
             self._clock, Archive(tasks, directory, peers),
         )  # fmt: skip
-        self._startup_check = startup_check = StartupCheck(cluster, unix_s)
+        self.startup_check = startup_check = StartupCheck(cluster, unix_s)
         self.addresses = Addresses(directory, directory_log)
         self.histories = Histories(cluster, self.addresses)
         self.receipts = ReceiptBook(
@@ -183,7 +183,7 @@ class Broker:
         self._directory_log.follow()
         self._brokers_changed()
         self._beat()
-        self._tasks.repeat(REVIEW_S, self._startup_check.review)
+        self._tasks.repeat(REVIEW_S, self.startup_check.review)
         self._tasks.repeat(0.25, self._record_models)
         self._tasks.repeat(5.0, self._record_terms)  # a host may be cut off from the directory's master
         self._tasks.repeat(PERIOD_S, self._balancer.spread)
@@ -215,7 +215,7 @@ class Broker:
         """For a chore that acts on what the directory says, which is old after a restore."""
 
         async def guarded() -> None:
-            if self._startup_check.state == "sure":
+            if self.startup_check.state == "sure":
                 await chore()
 
         return guarded
@@ -239,7 +239,7 @@ class Broker:
 
     @property
     def health(self) -> str:
-        return "in doubt" if self.state == "up" and self._startup_check.has_lasting_doubt else self.state
+        return "in doubt" if self.state == "up" and self.startup_check.has_lasting_doubt else self.state
 
     # Time
 
@@ -252,7 +252,7 @@ class Broker:
             self._beat()
             self._masters.hosts.homes.review(self.name, self._peers.beats)
         self._tasks.now_s = now_s
-        self._startup_check.tick(unix_s)
+        self.startup_check.tick(unix_s)
         self.work(now_s)
         self._tell_closings()
         self._watch_hosts()
@@ -268,9 +268,9 @@ class Broker:
             if heard != self._heard_elsewhere:
                 hosts.heard_elsewhere = frozenset[str]().union(*heard)
             self._heard_elsewhere = heard
-        if not self._ticks % _TICKS_A_BEAT or self._startup_check.needs_hosts:
+        if not self._ticks % _TICKS_A_BEAT or self.startup_check.needs_hosts:
             missed = set[str]().union(*(beat.missed_suppliers for beat in beats.values()))
-            for supplier in sorted(hosts.by_supplier if self._startup_check.needs_hosts else missed):
+            for supplier in sorted(hosts.by_supplier if self.startup_check.needs_hosts else missed):
                 hosts.watch(supplier, doubts=True)
             for supplier in self._pinning.suppliers:
                 hosts.watch(supplier)
@@ -446,7 +446,7 @@ class Broker:
         """The hot path. Raises Refused for an offer that the host has no right to make."""
         if type(message) is Receipts:
             self.receipts.check(message, host.name)
-            self._startup_check.host_dialled(host.name, message)
+            self.startup_check.host_dialled(host.name, message)
             return
         if type(message) is Leave:
             self._tasks.spawn(self._leaving.leave(host)).then(partial(self._shell.to_host, host.name))
@@ -469,7 +469,7 @@ class Broker:
         news = list(statements.news())
         lacking = {entry.host for entry in news}
         for entry in Random(self.name).sample(news, len(news)):
-            if entry.host in lacking and self._startup_check.may_know(entry.host):
+            if entry.host in lacking and self.startup_check.may_know(entry.host):
                 await self._directory_log.propose(entry)
                 lacking = {each.host for each in statements.news()}
 

@@ -48,7 +48,7 @@ from convoy.wire.messages.admin import AnyRequest
 from convoy.wire.messages.receipts import Receipt
 from convoy.wire.messages.requests import Reply
 from convoy.wire.trust import machine_code
-from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.authority import Authority, made_at
 from convoy.wire.trust.identity import Certificate, Credentials, Identity
 from convoy.wire.trust.key_files import write_secret
 from convoy.wire.trust.revocation import Holder, Revocation
@@ -132,6 +132,7 @@ class Service:
         self._reviews = Inbox(broker.cluster.masters.tend)
         broker.cluster.masters.put_off = self._reviews.put
         self._keys = KnownKeys(self._credentials, broker.cluster.directory, broker.membership)
+        broker.startup_check.keys_made_at = made_at(self._credentials.ca)
         broker.slowness.cpu_s = time.thread_time
         stores = broker.cluster.archive.stores
         stores.all, stores.in_thread = open_all(config.archive), self._in_thread

@@ -78,7 +78,7 @@ def test_hosts_at_rest_do_not_vouch_for_a_broker_that_is_cut_off_from_all():
     for host in cluster.hosts.values():
         silence(host)
     cluster.run(4)
-    assert cluster["b1"].broker._startup_check.state == "absent"
+    assert cluster["b1"].broker.startup_check.state == "absent"
 
 
 def resting_peers(cluster, broker):
@@ -124,7 +124,7 @@ def test_a_broker_that_rests_is_in_doubt_as_soon_as_any_when_it_is_cut_off(phase
     for host in cluster.hosts.values():
         silence(host, [name])
     cluster.run(4)
-    assert cluster[name].broker._startup_check.state == "absent"
+    assert cluster[name].broker.startup_check.state == "absent"
 
 
 @pytest.mark.parametrize("seed", range(3))

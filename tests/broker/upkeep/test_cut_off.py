@@ -129,6 +129,24 @@ def test_an_island_with_a_runs_majority_does_not_step_past_a_pause():  # bug 344
     cluster.until(lambda: {status.state for status in cluster.status(runs)} == {"running"})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5761: it cannot tell this from an island")
+def test_a_run_with_a_majority_goes_on_while_most_of_the_directorys_members_are_dead():
+    cluster, *_ = running(brokers=5)
+    members = cluster["b1"].logs.members(DIRECTORY)
+    others = cluster.machines.keys() - members
+    leader, run = next((name, run) for name in sorted(others) for run in cluster[name].broker.held.led)
+    for name in [each for each in members if each not in cluster[leader].logs.members(run)][:1]:
+        cluster[name].kill()
+    cluster[next(name for name in members if cluster[name].process.alive)].kill()
+    cluster.run(8)
+    if cluster[leader].logs.waiting_for(run):
+        pytest.fail("the run has lost its own majority")
+    cluster.run(7)
+    saved = cluster[leader].logs.last_mark(run, Kind.ROWS)
+    cluster.run(5)
+    assert cluster[leader].logs.last_mark(run, Kind.ROWS) > saved
+
+
 UNAWARE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="bug 3533: it has yet to miss the master"
 )

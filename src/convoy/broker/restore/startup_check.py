@@ -9,6 +9,9 @@ been restored meanwhile. The doubt ends when one of these has happened:
 - Every broker has answered, and too few disks can be old to matter.
 - Most of the known hosts have dialled, with receipts that show no loss.
 - An operator has vouched.
+
+A new cluster has no hosts to wait for. But if it starts long after its keys were made, its brokers may have
+been reinstalled from their first files, and be cut off from the real cluster. Only an operator can tell.
 """
 
 import logging
@@ -34,12 +37,14 @@ _PATIENCE_S = 5.5  # for the hosts to dial, and for a record that they show to b
 _SEARCHING_S = 3.0
 _ASKING_S = 0.5
 _POLL_S = 0.05
+_FOUNDING_S = 86_400.0
 
 
 class StartupCheck:
     """One broker's doubt. Call `tick` at every tick, and `review` every REVIEW_S."""
 
     def __init__(self, cluster: Cluster, unix_s: float) -> None:
+        self.keys_made_at = math.inf  # the Unix time of the cluster's root. Its broker sets it
         self._cluster = cluster
         self._logs = logs = cluster.logs
         self._tasks = cluster.tasks
@@ -166,6 +171,8 @@ class StartupCheck:
         if not self._had_data:  # its own directory cannot say which hosts there are
             await self._cluster.directory_log.catch_up()
         now_s, known = self._tasks.now_s, self._known_hosts()
+        if self._may_be_second_founding():
+            return False
         if not known:
             return not self._had_data or now_s > self._since_s + 2 * _DIALLING_S
         if self._state == "absent" and now_s > self._since_s + _STALE_S:
@@ -174,6 +181,10 @@ class StartupCheck:
             self._quorum_s = min(self._quorum_s, now_s)
         has_searched = now_s > self._awaited_s + _ASKING_S  # for the records that their receipts show
         return has_searched and now_s > self._quorum_s + _DIALLING_S
+
+    def _may_be_second_founding(self) -> bool:
+        is_late = self._state == "unproven" and self._unix_s > self.keys_made_at + _FOUNDING_S
+        return is_late and not (self._cluster.directory.batches or self._known_hosts())
 
     def _known_hosts(self) -> set[str]:
         """Those that have offered a model, and are neither short-lived, nor gone by revocation or leave."""
@@ -186,6 +197,12 @@ class StartupCheck:
             return None
         if self._state == "absent" and self._is_alone():
             return None
+        if self._may_be_second_founding() and not self._logs.waiting_for(DIRECTORY):
+            return (
+                "the brokers know of no host and no batch, though their keys are over a day old. If they "
+                "were reinstalled, stop them until they can reach the cluster's other brokers, and empty "
+                "their `data`. If the cluster is new, an operator starts it with `convoy broker vouch`"
+            )
         known = self._known_hosts()
         awaited = "most hosts to dial"
         if for_operator:  # their names show which suppliers the cluster has

@@ -246,7 +246,7 @@ def vouch(
     code: Annotated[str, typer.Option(help="From a broker's machine, if you are on none.")] = "",
     profile: Profile = None,
 ) -> None:
-    """After reboots, end the wait for absent hosts or brokers. Only if no broker's data was restored."""
+    """End the wait after reboots, or at a late first start. Only if no broker was restored or emptied."""
     _order(profile, admin.Vouch(code.strip()))
 
 

@@ -46,6 +46,11 @@ _ROOT_LIFETIME_S = 30 * LIFETIME_S
 _CLOCK_SLACK_S = DAY_S
 
 
+def made_at(root: x509.Certificate) -> float:
+    """In Unix time."""
+    return root.not_valid_before_utc.timestamp() + _CLOCK_SLACK_S
+
+
 class Authority:
     """A folder's intermediate. One that 0.5.0 wrote has none, and signs with its root."""
 
