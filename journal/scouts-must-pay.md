@@ -22,7 +22,7 @@ Those that they do help then prove one step a pass for 50 rounds, while their fi
 
 They are in `master/scouts/tries.py`, and hold for batches of two runs or more. A lone run still takes any gain of 1.4.
 
-- Scouts that take r times the CPU of plain steps must gain r to the power 0.4, the price that [tuning](tuning-a-loop.md) already uses. For exact exports that is 3 to 5. It is counted in passes, so load does not change it.
+- Scouts that take r times the CPU of plain steps must gain r to the power 0.4, the price that [tuning](tuning-a-loop.md) already uses. For exact exports that is 3 to 5. It is counted in passes, so load does not change it, and against what lockstep would make in one ([5627](bugs/5627-scouts-are-tried-on-near-hosts-for-too-long.md)).
 - A try begins with 64 passes of credit, and can add only a quarter of a pass for each, up to 512. So a start at rest earns little, and a run that has paid outlasts ice.
 - While a batch has four failures or more for each success on a broker, its loops there try one at a time, with a window of at most 256. The gaps double from 8 s to 10 minutes, and tries end once they have lost 3% of the batch's plain CPU.
 - A plain exchange is now priced at 40 µs in place of 600, also in [a campaign's thrift](cost-of-a-campaign.md#thrifty-rounds). A guess stays at 1.2 ms.

@@ -35,9 +35,10 @@ None of these escapes that argument, so none was built:
 | Ending a scout at each way of telling | Reading memory makes no system call, so the seal cannot see it. |
 | A fresh instance in place of each copy | Guesses are wrong inputs, so it must be sealed, and a sealed instance can differ too. Each rewind would be a replay. |
 | An unsealed instance that goes ahead and checks the rows for the real one | It takes the wrong inputs itself, with all of a real unit's effects. |
+| The working copy goes ahead sealed, and only the second copy counts as the unit | That is nearly so today: no second copy meets such rows, and a model with effects outside its folders gets no scouts. But the supplier's code still takes the steps, so it would only rename them. |
 | Short windows in a build's first run | Fewer wrong steps, but not none, and the difference may first show in a later run. |
 
 A supplier whose model must never see such an input leaves `scouts` off, which keeps its loops in lockstep.
 
 **Tests.** `tests/fmi/run/test_scouts.py`, `tests/host/workers/test_copies_fleet.py`, `tests/host/models/test_scouts_withdrawn.py`.
-The last test of that file shows what remains, and is expected to fail.
+`test_a_scout_that_first_differs_after_the_probe_misleads_no_real_unit` shows what remains, and is expected to fail. It was deleted for two releases, though nothing was fixed.

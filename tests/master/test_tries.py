@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 from support import toys
-from support.stepping import Host, World
+from support.stepping import Host, Worker, World
 
 from convoy.master.scouts import scouting
-from convoy.master.scouts.tries import WAITS, Tries, Try, Unproven
+from convoy.master.scouts.tries import UNPAID, WAITS, Tries, Try, Unproven
 from convoy.wire.messages.stepping import Scouted
 
 SUPPLIERS, TRIP_S = ["ash", "birch"], 0.06
@@ -35,7 +35,7 @@ def reasons(logs):
 
 def passes_until_spent(gains, round_cpu_s):
     """None if it never is. A plain round takes 1 ms of CPU."""
-    one = Try()
+    one = Try(0.0)
     for passes, gain in enumerate(gains):
         one.note_round(gain, 1.0, round_cpu_s, 1e-3)
         if one.is_spent:
@@ -59,7 +59,7 @@ def test_scouts_that_have_paid_outlast_a_slow_start_and_a_stretch_of_ice():
 
 
 def test_failed_tries_grow_rare_and_end_once_they_have_lost_a_small_share():
-    tries, times_s = Tries(is_doubted=True), []
+    tries, times_s = Tries(True, Unproven()), []
     tries.add_loop(plain_cpu_s=1000)
     for now_s in range(100_000):
         if one := tries.begin(now_s):
@@ -72,7 +72,7 @@ def test_failed_tries_grow_rare_and_end_once_they_have_lost_a_small_share():
 
 
 def test_a_loop_that_is_gone_does_not_keep_its_turn():
-    tries = Tries(is_doubted=True)
+    tries = Tries(True, Unproven())
     assert tries.begin(0.0) and not tries.begin(1.0) and tries.begin(4.0)
 
 
@@ -103,7 +103,7 @@ def test_other_loops_all_try_at_once_but_not_again():
 
 
 def test_a_loop_whose_rounds_are_slow_keeps_its_turn_but_not_for_ever():  # bug 5542
-    tries = Tries(is_doubted=True)
+    tries = Tries(True, Unproven())
     one = tries.begin(0.0)
     for now_s in range(1, 60):
         tries.note_tick(one, now_s)
@@ -122,7 +122,7 @@ def test_few_of_a_brokers_batches_have_a_turn_at_once():  # bug 5542
 
 
 def test_each_success_of_an_export_lets_only_a_few_more_try():  # bug 5542
-    tries = Tries(is_doubted=True)
+    tries = Tries(True, Unproven())
     tries.begin(0.0).has_paid = True
     tries.note_success()
     assert sum(bool(tries.begin(1.0)) for _ in range(100)) == 4
@@ -143,3 +143,18 @@ def test_on_an_overloaded_broker_exports_try_one_at_a_time_even_after_a_success(
     batches = [Tries(True, turns) for _ in range(3)]
     batches[0].note_success()
     assert sum(bool(tries.begin(1.0, is_overloaded=True)) for tries in batches * 10) == 1
+
+
+@pytest.mark.parametrize("memory", [BARELY_HELPED, HELPED])
+def test_scouts_must_beat_lockstep_which_does_not_wait_for_a_slow_host_at_each_step(memory):  # bug 5627
+    world, names = World(), ["ash", "birch", "cedar", "elm", "fir"]
+    for name in names:
+        world.supplier(name, hosts=1, round_trip_s=0.004)
+    world.hosts["ash-1"].worker_type = type("SlowWorker", (Worker,), {"delay_s": 0.04})
+    world.run(2)
+    interfaces = [replace(host.interface, model_exchange=True) for host in world.hosts.values()]
+    scenario = toys.ring(names, 100_000, memory=memory, delay_steps=1)
+    logs = [world.submit(scenario, interfaces, batch_runs=2) for _ in range(2)]
+    world.run(1)
+    world.until(lambda: WAITS not in reasons(logs) or None not in reasons(logs), 30)
+    assert set(reasons(logs)) == ({None} if memory == HELPED else {WAITS, UNPAID})

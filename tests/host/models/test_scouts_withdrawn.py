@@ -1,5 +1,8 @@
 """A change of policy, or a scout that differs from its unit, ends a model's scouts."""
 
+import struct
+
+import pytest
 from msgspec.structs import replace
 from support import toys
 from support.lab import U, Y
@@ -66,3 +69,27 @@ def test_a_model_that_can_write_outside_meets_no_scouts_rows(lab):  # bug 24
 
     until(lambda: len(spent_s()) >= 2)
     assert not any(spent_s())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 24: real units step on unchecked rows")
+def test_a_scout_that_first_differs_after_the_probe_misleads_no_real_unit(monkeypatch):
+    world, scenario = World(), toys.ring(["ash", "birch"], 800)
+    right, taken, advance = toys.lockstep(scenario), [], toys.ToyGroup.advance
+
+    def noting(group, inputs, count, budget_s, what="step"):
+        first = group.step + 1
+        done, rows = advance(group, inputs, count, budget_s, what)
+        if what == "step":
+            other = "u1.x" if group.spec.units[0].name == "u0" else "u0.x"
+            values = struct.unpack_from(f"<{done}q", inputs)
+            taken.extend((value, right[step - 1][other]) for step, value in enumerate(values, first))
+        return done, rows
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", noting)
+    for name in "ash", "birch":
+        world.supplier(name, hosts=2, round_trip_s=0.06)
+    world.run(2)
+    world.flaw = lambda what, step: what == "scout" and step == 503  # within a window
+    world.submit(scenario)
+    world.finish()
+    assert sum(given != due for given, due in taken) == 0

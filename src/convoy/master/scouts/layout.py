@@ -2,6 +2,8 @@
 
 from array import array
 from bisect import bisect_right
+from collections.abc import Sequence
+from math import ceil
 from typing import NamedTuple
 
 from convoy.master._native import Solver
@@ -14,6 +16,7 @@ from convoy.scenario.model.schedule import Schedule
 # A round's work and the solver's memory grow with these, in part by their square, on the broker's one thread.
 _MOST_CELLS = 8192  # of a loop's signals and pins together
 _PLAIN_STEPS_WORK = 65_536
+_TICKS = 8  # into which the slowest group's answer is divided
 
 
 class Layout(NamedTuple):
@@ -117,10 +120,22 @@ def rounded_share(stage: Stage) -> float:
     return sum(bool(s.resolution) or is_rounded(inside[s.producer], s.cell) for s in sources) / len(sources)
 
 
-def plain_steps(stage: Stage) -> float:
-    """The steps a round that the loop's schedules give it without scouts."""
-    steps = dict.fromkeys(stage.groups, 0)
-    rounds = max(min(_PLAIN_STEPS_WORK // max(sum(len(marks.inner) for marks in steps), 1), 64), 2)
-    for _ in range(rounds):
-        steps = {marks: min(each.last_fed_step(steps[p]) for p, each in marks.inner) for marks in steps}
-    return max(min(steps.values()) / rounds, 1 / len(steps))  # at worst, the groups take a step in turn
+def plain_steps(stage: Stage, answers_s: Sequence[float] = ()) -> float:
+    """The steps a round that the loop's schedules give it without scouts.
+
+    Given each group's time to answer, a round is the slowest's. Quicker ones take further steps meanwhile.
+    """
+    slowest_s = max(answers_s, default=0.0)
+    lags = [max(ceil(_TICKS * each / slowest_s), 1) for each in answers_s if slowest_s] or [1] * len(
+        stage.groups
+    )
+    ticks = max(min(_PLAIN_STEPS_WORK // max(sum(len(marks.inner) for marks in stage.groups), 1), 64), 2)
+    past = [dict.fromkeys(stage.groups, 0)] * max(lags)
+    for _ in range(ticks):
+        past.append({
+            marks: min(each.last_fed_step(past[-lag][p]) for p, each in marks.inner)
+            for marks, lag in zip(stage.groups, lags, strict=True)
+        })  # fmt: skip
+    return max(
+        min(past[-1].values()) * max(lags) / ticks, 1 / len(lags)
+    )  # at worst, the groups take a step in turn

@@ -33,6 +33,7 @@ _WINDOW_BYTES = 16 << 20  # the most that a loop's rows may take over a window
 _FIRST_BYTES = 64 << 10  # the same at first, before anything is known of its links
 _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for half a window of them
 _TRY_STEPS = 256  # the longest window of a loop that tries scouts for its batch
+_REVIEW_ROUNDS, _PAID_REVIEW_ROUNDS = 16, 128  # between two estimates of lockstep's pace, which are costly
 _STUCK_S = 3.0
 _PATIENCE_S = 0.5  # while an answer takes longer than this and a round trip, the loop takes plain steps too
 _CROWD_GAP_S = 0.4  # but only this often if it is queued as usual, since they would lengthen that queue
@@ -393,6 +394,9 @@ class Scouting:
         had_paid, passes = one.has_paid, min(last.seconds / last.slowest.seconds, 1.0)
         if last.cut_to is not None:  # then it could not have proven more than that
             passes *= min(last.cut_to / self.window.steps, 1.0) if self.window.steps else 0.0
+        if self._rounds % (_PAID_REVIEW_ROUNDS if had_paid else _REVIEW_ROUNDS) == 0:
+            steps = layout.plain_steps(self._stage, [member.answer_s for member in self._all])
+            one.plain_rounds = max(steps / self._plain_steps, 1.0)
         one.note_round(last.steps / self._plain_steps, passes, spent_s, self._plain_cpu_s)
         one.round_s = self._clock.now_s
         if one.has_paid and not had_paid:

@@ -33,8 +33,9 @@ _MOST_TURNS = 2  # of all a broker's batches
 class Try:
     """One loop's spell with scouts, counted in passes of its slowest group. So load does not change it."""
 
-    def __init__(self, now_s: float = 0.0) -> None:
+    def __init__(self, now_s: float) -> None:
         self.has_paid = False
+        self.plain_rounds = 1.0  # that lockstep would make in a pass, as quicker groups do not wait for it
         self.cpu_s = 0.0
         self.round_s = now_s  # when it began, or its last round did
         self._credit, self._passes, self._earned = _FIRST_CREDIT, 0.0, 0.0
@@ -54,7 +55,8 @@ class Try:
         kept = 1 - passes / _TELLING_PASSES
         self._lately_s = kept * self._lately_s + cpu_s
         self._lately_plain_s = kept * self._lately_plain_s + max(gain, passes) * plain_round_cpu_s
-        earned = gain / max(WORTH, (self._lately_s / max(self._lately_plain_s, 1e-9)) ** PRICE)
+        worth = max(WORTH, (self._lately_s / max(self._lately_plain_s, 1e-9)) ** PRICE)
+        earned = gain / self.plain_rounds / worth
         self._passes, self._earned = self._passes + passes, self._earned + earned
         most = min(_FIRST_CREDIT + _CREDIT_GROWTH * self._passes, _MOST_CREDIT)
         self._credit = min(self._credit + earned - passes, most)
@@ -84,10 +86,10 @@ class Unproven:
 class Tries:
     """Those of one batch's loops on one broker."""
 
-    def __init__(self, is_doubted: bool, turns: Unproven | None = None) -> None:
+    def __init__(self, is_doubted: bool, turns: Unproven) -> None:
         """`is_doubted`: not even at first may all try. The `turns` are of all the broker's batches."""
         self._is_doubted = is_doubted
-        self._turns = turns or Unproven()
+        self._turns = turns
         self._doubted = Unproven()  # these count as failures meanwhile, so one success lets only a few try
         self._successes = self._failures = 0
         self._allowance_s = 0.0  # of CPU
