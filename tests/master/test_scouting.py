@@ -1,12 +1,14 @@
 """How scouts are scheduled: after an outage, beside a slow or a silent one, and in loops in series."""
 
 from collections import Counter
+from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
 from support import toys
 from support.stepping import Host, World
 
+from convoy.master.copies.ageing import PROMPT_S
 from convoy.master.copies.feeder import Feeder
 from convoy.master.exact.proof import Trial
 from convoy.master.scouts import scouting, thrift
@@ -231,6 +233,18 @@ def test_in_a_long_run_both_copies_of_a_group_take_their_steps_about_once_a_seco
     world.run(40)
     assert 56 <= world.traffic["Inputs"] / len(SUPPLIERS) <= 80
     assert log.status().saved_step > 2.2 * before
+
+
+def test_the_real_steps_of_open_units_are_never_held_back_for_long(short_windows, monkeypatch):  # bug 5823
+    monkeypatch.setattr(Host, "is_open", True)
+    world = world_of([0.06] * 4)
+    log, times_s = world.submit(toys.ring(SUPPLIERS, 10**6)), {}
+    world.run(22)
+    for _ in range(100):
+        times_s.setdefault(log.status().computed_step, world.now_s)
+        world.run(0.05)
+    assert not log.status().loops[0].scouts_off
+    assert max(later_s - at_s for at_s, later_s in pairwise(times_s.values())) < PROMPT_S
 
 
 @pytest.mark.parametrize(("is_pure", "saves"), [(True, range(3, 5)), (False, range(10, 13))])

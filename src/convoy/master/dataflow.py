@@ -31,6 +31,13 @@ class Dataflow:
         self._unlooped = [marks for marks in exact.groups if not marks.inner]
         self._flush_ticks = len(self._unlooped) // _FLUSHED_GROUPS + 1
         self._block_steps = _BATCH_STEPS
+        self._is_open = False
+
+    def note_patience(self, calm_gap_s: float, is_open: bool) -> None:
+        """As in `Reviews`. Both copies of an open model would see the same gaps, so no rows are gathered."""
+        self._is_open = is_open
+        for loop in self.loops.values():
+            loop.real_steps.calm_gap_s, loop.real_steps.is_open = calm_gap_s, is_open
 
     def scouting(self, stage: Stage) -> Scouting | None:
         """The stage's scouts, if they are out."""
@@ -51,7 +58,7 @@ class Dataflow:
                     loop.tick()
                 for marks in stage.groups:
                     self._check(marks)
-            elif self._can_wait(stage.groups[0]):
+            elif not self._is_open and self._can_wait(stage.groups[0]):
                 continue
             self.advance(stage)
 

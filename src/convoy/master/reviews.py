@@ -17,6 +17,7 @@ class Reviews:
     def __init__(self, slots: list[Slot], batch_runs: int, around: Surroundings) -> None:
         self.gap_s = 0.0  # from the last until the next
         self.calm_gap_s = 0.0  # as in `Clock`
+        self.is_open = False  # a model of the run could notice for how long its inputs are held back
         self._slots = slots
         self._batch_runs = batch_runs
         self._clock, self._hosts = around.clock, around.hosts
@@ -50,10 +51,10 @@ class Reviews:
 
     def plan_next(self, is_lent: bool) -> None:
         clock, slots = self._clock, self._slots
-        is_open = any(slot.working and slot.working.apart_s for slot in slots)
+        self.is_open = any(slot.working and slot.working.apart_s for slot in slots)
         calm_s = (clock.now_s - self._troubled_s) * (not any(slot.is_impure for slot in slots))
         has_readers = any(slot.marks.stage.readers for slot in slots)
-        self.gap_s = clock.review_gap_s(is_lent, calm_s, is_open, self._batch_runs, has_readers)
+        self.gap_s = clock.review_gap_s(is_lent, calm_s, self.is_open, self._batch_runs, has_readers)
         self.calm_gap_s = clock.calm_gap_s(calm_s, self._batch_runs)
         self._review_s = clock.now_s + self.gap_s
         self._confirm_s = clock.now_s + _CONFIRM_S if self.gap_s > 2 * _CONFIRM_S else inf

@@ -272,8 +272,7 @@ class Run:
                 self._lend()
             if reviews or self.is_lent:
                 self.reviews.plan_next(self.is_lent)
-                for loop in self._dataflow.loops.values():
-                    loop.real_steps.calm_gap_s = self.reviews.calm_gap_s
+                self._dataflow.note_patience(self.reviews.calm_gap_s, self.reviews.is_open)
         elif self.reviews.is_confirmation_due:
             self._confirm()
         else:

@@ -205,7 +205,7 @@ class Scouting:
         self._starved |= wanted > supply
         # A block of inputs takes about as many rounds as a trickle does.
         trickle = self._end_step < supply < min(wanted, self._end_step + window_steps // 2, exact.end_step)
-        if trickle and now_s < self._extended_s + _GATHER_S:
+        if trickle and now_s < self._extended_s + _GATHER_S and not self.real_steps.is_open:
             supply = self._end_step
         if supply <= front or (not self._news and min(wanted, supply) <= self._end_step):
             return
