@@ -36,6 +36,7 @@ Rows can be taken back and drafted again any number of times. A model that takes
 | **Count what is stored, and hold a run that has outgrown its room while the disks cannot keep their promises** | Chosen. |
 
 A log's head counts its bytes, so a new master knows them. Such a run is held as a pause would hold it, and shows `stalled`, with the brokers' names. Runs within their room go on, and the brokers stay up.
+We first held it only once the promises exceeded the free bytes. But a slow run's promise is a few kilobytes, so the disk would have been full first. It now leaves 32 MiB.
 It is held only if most of its brokers are short, since one full disk must not stall a run.
 
 The count leaves out what SQLite wastes when a record takes just over half a page. Packing and unused drafts' room usually cover that many times over.

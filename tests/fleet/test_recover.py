@@ -22,6 +22,7 @@ from support.waiting import until
 
 from convoy.broker.recover import old_store
 from convoy.broker.storage.sqlite_store import Disk
+from convoy.cli.admin.recover import _show_next_steps
 from convoy.client.api import Client
 from convoy.errors import ConvoyError, Refused
 from convoy.fleet import deploy, processes, recovering
@@ -317,3 +318,11 @@ def test_a_store_of_a_later_release_is_refused(order):
         store.execute("PRAGMA user_version = 2")
     with pytest.raises(Refused, match="needs a newer Convoy"):
         recovering.recover(order)
+
+
+def test_a_deployed_customer_is_told_of_its_new_profile(order, capsys):  # bug 5861
+    describe(order.description, 'customers = ["korvath"]')
+    report = recovering.recover(order)
+    report.customers = ["invited", "korvath"]
+    _show_next_steps(report, order.out, order.out / "recovered")
+    assert re.findall(r"customers/\w+\.toml", capsys.readouterr().out) == ["customers/korvath.toml"]

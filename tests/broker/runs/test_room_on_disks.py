@@ -105,7 +105,7 @@ def test_a_run_that_needs_more_waits_while_the_disks_have_none_to_spare(outgrown
     cluster, run = outgrown
     (other,) = cluster.submit([toys.ring(SUPPLIERS, 100)])
     for name in "b1", "b2":
-        cluster[name].free_bytes = 1000
+        cluster[name].free_bytes = 10_000_000
     cluster.run(5)
     (waiting,) = cluster.status([run])
     assert (waiting.state, waiting.waiting_for) == ("stalled", ["b1", "b2"])
@@ -126,7 +126,7 @@ def test_a_run_that_needs_more_waits_while_the_disks_have_none_to_spare(outgrown
 def test_such_a_run_can_be_cancelled(outgrown):
     cluster, run = outgrown
     for machine in cluster.machines.values():
-        machine.free_bytes = 1000
+        machine.free_bytes = 10_000_000
     cluster.until(lambda: cluster.status([run])[0].state == "stalled")
     cluster.demand(rq.Cancel(run))
     assert cluster.finish([run])[0].state == "cancelled"

@@ -21,6 +21,7 @@ _LOOKUPS_A_SLICE = 500
 _MEASURES_A_SLICE = 200
 # Of a disk's free bytes. The rest is for the store's own use, and for the entry that deletes a run.
 _USABLE_SHARE = 0.97
+_SPARE_BYTES = 32 << 20  # that outgrown runs leave. They are measured late, and a store grows in leaps
 _DAY_S = 86_400
 _PACE_DAYS, _WARNING_DAYS = 7, 14  # a week's batches give the pace at which the disks fill
 
@@ -160,7 +161,7 @@ class DiskBudget:
         for run in outgrown:
             members = self._logs.members(run)
             heard = sorted(room.keys() & members)
-            short = [name for name in heard if room[name] < 0]
+            short = [name for name in heard if room[name] < _SPARE_BYTES]
             if short and len(heard) - len(short) < majority(members):
                 found[run] = short
         return found

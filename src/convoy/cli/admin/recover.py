@@ -90,6 +90,8 @@ def _show_next_steps(report: "Report", out: Path, stores: Path) -> None:
     say(f"  export CONVOY_PROFILE={shlex.quote(str((out / 'operator.toml').absolute()))}")
     for customer in report.customers:
         say(f"  convoy invite customer {customer}    # for `convoy join --move TEXT`; it gets these results")
+        if (profile := out / "customers" / f"{customer}.toml").exists():
+            say(f"  # but whoever has the profile that `convoy deploy` wrote takes {profile} in its place")
     for supplier in report.suppliers:
         say(
             f"  convoy invite host {supplier} --uses HOSTS    # for `convoy host move TEXT`; runs wait for it"
