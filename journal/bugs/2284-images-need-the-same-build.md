@@ -10,4 +10,4 @@
 
 **Why the rest must replay.** Memory that one program wrote cannot be shown to mean the same to another. Keeping the runner's program in the vault beside its images would serve an upgrade of Convoy, as long as its commands stay the same. It would not serve one of libc, and an upgraded host would go on running the code that the upgrade was to replace.
 
-**Test.** `test_nor_does_it_on_a_host_that_has_been_upgraded` is expected to fail. Its refusal is a stand-in, so it shows only the master's side.
+**Test.** `test_nor_after_an_upgrade_of_both_hosts` is expected to fail. Its refusal is a stand-in, so it shows only the master's side.

@@ -19,7 +19,7 @@ A row is saved once a second instance has given it.
 | Option | Verdict |
 | --- | --- |
 | Start a second instance, and end it if that is refused | It takes the last licence, and another run's first copy is refused instead (bugs 242 and 2427). Users outside Convoy draw on the same server, so no probe can show that one is spare. |
-| Take turns, each from its own saved state | Such a state may not lead (bug 4160). |
+| Take turns, each from its own saved state | Such a state [may not lead](4160-an-impure-model-replays.md). |
 | Take turns from step 0: end the working copy at step n, and let a replay confirm those rows and go on | Safe. But the last step still needs a whole replay, so each turn adds n steps. One at a quarter makes every such run 12% longer, to show a quarter of its rows early, and lets go of the licence in between. Not built. |
 
 Drafts survive all that saved rows do, and a failure or a cancellation confirms them. So what is left is that they cannot be read early. `seats = 2` ends that.

@@ -1,4 +1,4 @@
-# 4801: A pause can cost a pure unit a replay from step 0
+# 4801: A pause could cost a pure unit a replay from step 0 (fixed)
 
 **Seen.** In a record under faults, a second copy was restored after a pause, dismissed at once, and replaced by one from step 0. Its run saved nothing for over 16 s.
 
@@ -12,6 +12,10 @@
 After a later kill of a host, that took 2 and 7 s before, and 8, 23 and 29 s after. One further pause after such a kill cost 27 s. The cores were crowded and the runs at different steps, so all these times are rough.
 A copy that was dismissed before its restore counts as never restored.
 
-**Probable cause,** which was not bisected. [Trails](../trails.md) came between those commits. Both lines get new hosts after a pause, and a copy's trail is known only once it has been restored. If the two then share a step and a host, one must begin again.
+**Cause.** Both lines got new hosts after a pause. Their images are of different steps, so a line that went to the other's host [shared some steps with it](../trails.md), and had to begin again. With no shared vault, a new host had no image at all.
 
-**State.** Open, with no test. It costs time and no row. A remedy to try is to send each line back to the host that it left.
+**Fix.** The places record each line's *home*: the host that last had it. A new copy goes there if it can, even after one lost worker. A working copy that lands on the other line's home takes that line.
+
+**Cost.** A host on which a worker was lost gets one more try, unless a model crashed there.
+
+**Test.** `tests/master/test_lines_stay_home.py`. Of 120 stories with two pauses, restarts of both hosts or kills of both workers, 102 replayed from step 0 before. None does now, if the hosts are back within 4 s: see [4902](4902-both-hosts-die.md).

@@ -99,6 +99,8 @@ class Run:
             self.roster.slots[index].working_line, self.roster.slots[index].second_line = lines
         for index, clocks in self._record.clocks.items():  # even if row 0 has been taken back
             self.roster.slots[index].clocks = clocks
+        for slot in self.roster.slots:
+            slot.homes = self._record.homes.setdefault(slot.marks.index, {})
         for index, names in self._record.outvoted.items():
             self.exact.groups[index].votes.barred.update(names)
         self._saver = Saver(self.exact, log, rows, around.clock)
@@ -518,6 +520,8 @@ class Run:
         if not self._feeder.fits_log(copy, attached) or (copy.is_twin and not copy.restored_step):
             self._supervisor.drop(copy)
             return
+        if copy.role in (Role.WORKING, Role.SECOND) and not copy.moved:
+            slot.note_home(copy)
         if not attached.is_pure and self._note_impure(copy, attached.step):
             return
         try:

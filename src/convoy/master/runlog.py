@@ -157,6 +157,7 @@ class PlacesRecord(Struct):
     inherited: Inherited | None = None
     clocks: dict[int, dict[str, bool]] = {}  # by group: see `Slot.clocks`
     confirmed_step: int | None = None  # as in `RunStatus`. It holds unless the run finishes
+    homes: dict[int, dict[int, str]] = {}  # by group: see `Slot.homes`
     lone_groups: list[int] = []  # see `Slot.is_alone`
     held_step: int = 0  # a unit may turn open there, so no row is saved until the run has passed it, or ends
     unvoted_steps: dict[

@@ -177,6 +177,8 @@ class Slot:
     is_impure: bool = False  # something other than its inputs has reached it, so no image is unbroken
     started_s: float = 0.0  # the latest time at which a copy that a new one must be kept apart from began
     last_host: str | None = None  # of its working copy
+    # By line: the host that last had a copy of it. It has its snapshots, and took no step of the other line.
+    homes: dict[int, str] = field(default_factory=dict)
     outlook: Outlook | None = None  # the last of any working copy
     history: History = field(default_factory=History)
     needs: tuple[tuple[int, ...], ...] | None = None  # of its first working copy; see Attached
@@ -226,6 +228,11 @@ class Slot:
     @property
     def lines(self) -> tuple[int, int]:
         return self.working_line, self.second_line
+
+    def note_home(self, copy: Copy) -> None:
+        self.homes[copy.line] = copy.host.name
+        for line in self.homes.keys() - {*self.lines}:
+            del self.homes[line]
 
     def swap_lines(self) -> None:
         self.working_line, self.second_line = self.second_line, self.working_line

@@ -4,6 +4,8 @@ Those that a model causes in one place fail its run. Others that bring no progre
 A lost second copy is no evidence against a step that has been taken, so seconds.py only replaces it.
 """
 
+from collections import Counter
+
 from convoy.master.copies import failure
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.mishaps import Mishap
@@ -52,6 +54,11 @@ def strike(slot: Slot, mishap: Mishap, step: int) -> bool:
 
 def shun(slot: Slot, host: Host, now_s: float) -> None:
     slot.history.shunned[host.name] = now_s + _SHUN_S
+
+
+def but_for_one_at(home: str, lost_on: Counter[Host]) -> Counter[Host]:
+    """A line's snapshots are worth one more try on its last host."""
+    return lost_on - Counter(host for host in lost_on if host.name == home)
 
 
 def candidates(slot: Slot, hosts: Hosts, now_s: float) -> list[Host]:

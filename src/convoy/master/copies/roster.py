@@ -259,11 +259,15 @@ class Roster:
         return self._around.hosts.get(slot.last_host, slot.marks.group.supplier) if slot.last_host else None
 
     def wished_host(self, slot: Slot, role: Role, is_first_try: bool = True) -> str:
-        """The one that alone has its line's kept state, or else the one that was dealt. It may be empty."""
+        """Its line's last, or the one that alone has its kept state, or the one that was dealt, if any."""
         job, is_second = self._job, role is Role.SECOND
         dealt = job.second_hosts if is_second else job.first_hosts
         is_dealt = dealt and is_first_try and self._around.clock.unix_s < job.submitted_at + DEALT_S
-        home = self.keeps.home(slot, slot.second_line if is_second else slot.working_line)
+        line = slot.second_line if is_second else slot.working_line
+        has_a_use = (
+            is_second or slot.second_line in slot.homes or (self.image_step(slot) and not slot.is_impure)
+        )
+        home = (has_a_use and slot.homes.get(line)) or self.keeps.home(slot, line)
         return home or (dealt[slot.marks.index] if is_dealt else "")
 
     def apart_s(self, copy: Copy) -> float:

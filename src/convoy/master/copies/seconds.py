@@ -253,7 +253,10 @@ class Seconds:
         """An open model can feel a machine or a disk that the working copy's host shares."""
         first, group = self._roster.last_host(slot), slot.marks.group
         near = (host for host in candidates if first and host.is_beside(first) and not host.contains(group))
-        return slot.seconding.lost_on + Counter(near)
+        return losses.but_for_one_at(self._home(slot), slot.seconding.lost_on) + Counter(near)
+
+    def _home(self, slot: Slot) -> str:
+        return slot.homes.get(slot.second_line, "") if self.may_restore(slot) else ""
 
     def _reserve(
         self, slot: Slot, candidates: list[Host], urgent: bool = False, moved: dict[Host, Group] | None = None
@@ -263,7 +266,7 @@ class Seconds:
             if slot.marks.given.get(slot.second_line, -1) >= self.pairing.gap(slot):
                 slot.second_line = slot.new_line  # its snapshots rest on one host's word
             shunned, now_s = self._shunned(slot, candidates), self._clock.now_s
-            host = self._hosts.choose(slot.marks.group, candidates, shunned, now_s, orphan=True)
+            host = self._hosts.choose(slot.marks.group, candidates, shunned, now_s, True, self._home(slot))
             group = moved[host] if moved else disputes.rivals_group(slot.marks.group, host, self._hosts)
             copy = self._roster.reserve(slot, host, Role.SECOND, urgent, group.spec if group else None)
             copy.moved, copy.is_queued, state.queued_s = group, True, state.queued_s or now_s

@@ -59,6 +59,19 @@ def _is_level(second: Copy) -> bool:
     return second.stream.done > 0 and behind_s <= _FAR_BEHIND_S
 
 
+def _suits_other_line(copy: Copy, replays: bool) -> bool:
+    """Whether a group's only copy should go on in the second line.
+
+    On a line's home it takes that one, or both would have taken steps there. Elsewhere a replay takes the one
+    that is behind. It then counts as the second computation, and the other's snapshots remain of use.
+    """
+    slot, given = copy.slot, copy.slot.marks.given
+    own, others = map(slot.homes.get, slot.lines)
+    if own and others and own != others and copy.host.name in (own, others):
+        return copy.host.name == others
+    return replays and given.get(slot.second_line, -1) < given.get(slot.working_line, -1)
+
+
 def _place(copy: Copy) -> Place:
     return Place(copy.name, copy.host.name, copy.slot.history.lost_at, copy.line)
 
@@ -122,6 +135,8 @@ class CopySupervisor:
         for slot in roster.slots:
             slot.is_alone = slot.marks.index in record.lone_groups
             slot.started_s = slot.waits.heard_s = self._clock.now_s
+            for copy in filter(None, (slot.working, slot.second)):
+                slot.note_home(copy)
             if slot.working:
                 slot.working.apart_s = roster.apart_s(slot.working)
             if slot.marks.real > 0 and (slot.working or exact.stored_step > exact.saved_step):
@@ -335,21 +350,21 @@ class CopySupervisor:
 
     def _start(self, slot: Slot, role: Role, candidates: list[Host]) -> None:
         if candidates:
-            shunned = slot.history.lost_on.copy()
+            may_go_home = self._image_step(slot) and not slot.history.crashes  # a host may be their cause
+            home = slot.homes.get(slot.working_line, "") if may_go_home else ""
+            shunned = losses.but_for_one_at(home, slot.history.lost_on)
             blamed = [each.host for each in self._record.contradictions if each.group == slot.marks.index]
             shunned.update({host: _CONTRADICTION_AS_LOSSES * blamed.count(host.name) for host in candidates})
             if second := slot.second:
                 shunned.update({host: second.nearness(host) for host in candidates})
                 shunned.update(host for host in candidates if host.name in dict(second.trail[:-1]))
-            host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, orphan=True)
+            host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, True, home)
             self._launch(self._roster.reserve(slot, host, role, urgent=True))
 
     def _launch(self, copy: Copy) -> None:
         slot, marks, moving = copy.slot, copy.slot.marks, copy.role is Role.MOVING
         image_step = 0 if moving and slot.history.lost_on else self._image_step(slot)
-        is_behind = marks.given.get(slot.second_line, -1) < marks.given.get(slot.working_line, -1)
-        if is_behind and not (image_step or moving or slot.second or slot.interim):
-            # Its replay then counts as the second computation, and the lost line's snapshots remain of use.
+        if not (moving or slot.second or slot.interim) and _suits_other_line(copy, replays=not image_step):
             slot.swap_lines()
             copy.line = slot.working_line
         if self._may_lead_from_image(slot):
@@ -409,6 +424,7 @@ class CopySupervisor:
         """Replace a sound working copy that gets no scouts, on another host if there is one."""
         self._record.drained_groups.append(copy.slot.marks.index)  # so it is listed as a move
         copy.slot.history.futile = 0
+        copy.slot.homes.pop(copy.line, None)
         self.drop(copy)
 
     def replay(self, slot: Slot, witnesses: Callable[[Copy], bool]) -> None:
