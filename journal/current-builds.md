@@ -17,4 +17,4 @@ A run that is pinned to another build than the current one says so too.
 **The cost** is one round trip to the farthest supplier for each submission, and 2 s if both hosts are silent. The batch is then accepted with no note, as a supplier's outage must not refuse work.
 A file that was copied anew with the same bytes gets the note for up to 2 s, since hashing it could take longer than the broker waits. `check` asks no host.
 
-**A build that fails its first step (4045)** still replaces the working one, and `check` and `submit` now have a note about it. A run's status has none, as a sound model that needs a parameter would show it for ever. Keeping the old build was rejected: a sound model may need a parameter or a licence server to take a step, and its customers would be left on an outdated build.
+**A build that fails its first step (4045)** still replaces the working one, and `check` and `submit` now have a note about it. A run's status has none, as a sound model that needs a parameter would show it for ever. Keeping the old build was rejected: a sound model may need a parameter or a licence server to take a step, and its customers would be left on an outdated build. We later [changed our minds](bugs/4045-a-dead-build-replaced-a-working-one.md).

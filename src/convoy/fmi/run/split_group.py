@@ -26,7 +26,6 @@ from convoy.scenario.model.widening import form_of
 from convoy.scenario.semantics.initialisation import Care, Gaps
 from convoy.wire.formats.trails import Trail
 
-_STEP = struct.Struct("<q")
 _FORMS = "<d", "<f4x", "<q"
 
 
@@ -182,7 +181,7 @@ class SplitGroup:
         pass
 
     def save(self, path: Path) -> int:
-        parts = [_STEP.pack(self.step) + self._history]
+        parts = [bytes(self._history)]
         for group, *_ in self._parts:
             file = self._state_file(group)
             if isinstance(group, Group):
@@ -192,13 +191,12 @@ class SplitGroup:
                 parts.append(file.read_bytes())
             finally:
                 file.unlink(missing_ok=True)
-        state.save_parts(self._spec, parts, self.trail, path)
+        state.save_parts(self._spec, self.step, parts, self.trail, path)
         return path.stat().st_size
 
     def restore(self, path: Path) -> None:
-        (own, *parts), self.trail = state.load_parts(self._spec, 1 + len(self._parts), path)
-        (step,) = _STEP.unpack_from(own)
-        if len(own) != _STEP.size + min(step + 1, self._depth) * self._row_bytes:
+        step, (own, *parts), self.trail = state.load_parts(self._spec, 1 + len(self._parts), path)
+        if len(own) != min(step + 1, self._depth) * self._row_bytes:
             raise Refused(f"{path}: the saved state is damaged")
         for (group, *_), part in zip(self._parts, parts, strict=True):
             (file := self._state_file(group)).write_bytes(part)
@@ -206,7 +204,7 @@ class SplitGroup:
             file.unlink()
             if isinstance(group, Group):
                 self.input_sum = group.input_sum
-        self.step, self._history = step, bytearray(own[_STEP.size :])
+        self.step, self._history = step, bytearray(own)
 
     def close(self) -> None:
         for each in self._parts:

@@ -21,6 +21,7 @@ from convoy.wire.formats.trails import Trail
 _MAGIC = b"convoy-state-2\0\0"
 _MAGIC_OF_PARTS = b"convoy-parts-1\0\0"
 _PART = struct.Struct("<QI4x")  # size, CRC-32
+_STEP = struct.Struct("<q")
 _decode_trail = msgspec.msgpack.Decoder(Trail).decode
 
 _RandomState = tuple[int, tuple[int, ...], float | None]
@@ -52,7 +53,7 @@ def save(loop: Loop, spec: GroupSpec, in_python: bool, trail: Trail, path: Path)
 def restore(loop: Loop, spec: GroupSpec, path: Path) -> Trail:
     """Checks the whole file before any model sees a byte of it."""
     with path.open("rb") as file:
-        _read_header(file, path, spec, _MAGIC)
+        _require_identity(_read_identity(file, path, _MAGIC), path, spec)
         own, *units = (_read(file, path) for _ in range(1 + len(spec.units)))
         generators = msgspec.msgpack.decode(_read(file, path), type=_Generators)
         errnos = msgspec.msgpack.decode(_read(file, path), type=list[int]) if file.peek(1) else []  # if older
@@ -71,18 +72,23 @@ def restore(loop: Loop, spec: GroupSpec, path: Path) -> Trail:
     return trail
 
 
-def save_parts(spec: GroupSpec, parts: Sequence[bytes], trail: Trail, path: Path) -> None:
+def save_parts(spec: GroupSpec, step: int, parts: Sequence[bytes], trail: Trail, path: Path) -> None:
     """For a group whose units each save their own state."""
     with spare_room.new_file(path) as file:
         file.write(_MAGIC_OF_PARTS)
-        for part in identity(spec), *parts, msgspec.msgpack.encode(trail):
+        first = _STEP.pack(step) + parts[0]
+        for part in identity(spec.up_to(step)), first, *parts[1:], msgspec.msgpack.encode(trail):
             _write(file, part)
 
 
-def load_parts(spec: GroupSpec, count: int, path: Path) -> tuple[list[bytes], Trail]:
+def load_parts(spec: GroupSpec, count: int, path: Path) -> tuple[int, list[bytes], Trail]:
     with path.open("rb") as file:
-        _read_header(file, path, spec, _MAGIC_OF_PARTS)
-        return [_read(file, path) for _ in range(count)], _read_trail(file, path)
+        found = _read_identity(file, path, _MAGIC_OF_PARTS)
+        first = _read(file, path)
+        (step,) = _STEP.unpack_from(first)
+        _require_identity(found, path, spec.up_to(step), spec)  # older files name their later events too
+        parts = [first[_STEP.size :], *(_read(file, path) for _ in range(count - 1))]
+        return step, parts, _read_trail(file, path)
 
 
 def _read_trail(file: BufferedReader, path: Path) -> Trail:
@@ -90,8 +96,14 @@ def _read_trail(file: BufferedReader, path: Path) -> Trail:
     return _decode_trail(_read(file, path)) if file.peek(1) else ()
 
 
-def _read_header(file: BinaryIO, path: Path, spec: GroupSpec, magic: bytes) -> None:
-    if file.read(len(magic)) != magic or _plain(_read(file, path)) != _plain(identity(spec)):
+def _read_identity(file: BinaryIO, path: Path, magic: bytes) -> bytes:
+    if file.read(len(magic)) != magic:
+        raise Refused(f"{path}: this is not a saved state of this group")
+    return _plain(_read(file, path))
+
+
+def _require_identity(found: bytes, path: Path, *specs: GroupSpec) -> None:
+    if not any(found == _plain(identity(spec)) for spec in specs):
         raise Refused(f"{path}: this is not a saved state of this group")
 
 

@@ -34,6 +34,10 @@ logger = logging.getLogger(__name__)
 
 HANG_TIMEOUT_S = 60.0
 FOLDER = "models/"  # stands for all of them in `problems`
+_KEEPS_OLD_BUILD = (
+    "So the old build stays on offer. If the new one only needs other parameters, "
+    "take its file away until this line has gone, and then put it back"
+)
 _LONGEST_RETRY_S = 600  # a licence server may have come right
 _LONGEST_PASSING_RETRY_S = 10  # after a fault of the disk, or a shortage
 _LONGEST_PINNED_RETRY_S = 60
@@ -309,7 +313,11 @@ class Library(OnOffer):
                 if version.stamp and not (file and is_alike(file[1], version.stamp)):
                     self._untidy = True  # its owner has taken it back
                     return
-                if prepared:
+                if prepared and version.stamp and self._would_spoil(name, prepared):
+                    where.record(answer.sha256, text_bytes).unlink(missing_ok=True)  # to be probed again
+                    problem = f"it completes no step, as {prepared.problem}. {_KEEPS_OLD_BUILD}"
+                    self._note_failure(version, order.access, Answer(problem=problem))
+                elif prepared:
                     self._add(structs.replace(version, sha256=answer.sha256), prepared, text_bytes)
                 else:
                     self._note_failure(version, order.access, answer)
@@ -318,6 +326,13 @@ class Library(OnOffer):
             self._report(name, f"it cannot be prepared just now: {error}")
         finally:
             del self._preparing[name, fmu]
+
+    def _would_spoil(self, name: str, new: Prepared) -> bool:
+        """Whether a build that is new to this host cannot step, where the model's current one can."""
+        if not new.fails_at_once or any(sha256 == new.model.sha256 for _, sha256 in self._versions):
+            return False
+        current = (key for key, each in self._versions.items() if each.name == name and each.stamp)
+        return any(key in self._prepared and not self._prepared[key].fails_at_once for key in current)
 
     def _note_failure(self, version: Version, access: Access, answer: Answer) -> None:
         """No failure is final: a helper may have been killed, or a licence refused."""
