@@ -135,6 +135,7 @@ class HostedCopy:
         self._needs = leave.needs(place.run, models) + tuple((each,) for each in inputs)
         models, self._clocks = clocks.models, clocks.given
         self.has_images = all(model.is_contained for model in models)
+        self._in_runners = [u.name for u, m in zip(place.spec.units, models, strict=True) if m.is_contained]
         # A runner lets no signal out, and a model that may share a process imports nothing that sends one.
         self._can_kill_itself = not self.has_images and any(model.own_process for model in models)
         self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec, self.has_images)
@@ -263,6 +264,8 @@ class HostedCopy:
         about = self.usage() if event in ("ended", "failed") else self._identity()
         if event == "failed" and self.has_images:
             about["in_runner"] = True
+        elif event == "failed" and self._in_runners:
+            about["in_runners"] = self._in_runners
         return self._shell.record(event, **about, **fields)
 
     def _identity(self) -> dict[str, object]:

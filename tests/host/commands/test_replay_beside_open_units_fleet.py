@@ -1,11 +1,12 @@
-"""`convoy host replay` of a group with a contained unit and an open one."""
+"""`convoy host replay` of a group with a contained unit and an open one, and after a change of policy."""
 
-import pytest
-from support.lab import U, Y
+import re
+
+from support.lab import U, Y, var
+from support.waiting import until
 
 
-@pytest.mark.xfail(strict=False, reason="bug 5349: the contained unit gets the host's clock")
-def test_a_failure_by_the_runs_clock_comes_again(lab):
+def test_a_failure_by_the_runs_clock_comes_again(lab):  # bug 5349
     timer = {
         "top": "#include <time.h>",
         "new": "R[5] = time(0);",
@@ -18,3 +19,14 @@ def test_a_failure_by_the_runs_clock_comes_again(lab):
     reference = lab.wait(lab.submit(file))["error"].split("reference ")[1].rstrip(".")
     done = lab.convoy("host", "replay", reference, "--config", lab.dir / "nodes/s-1/host.toml")
     assert "failed at step" in done.stdout
+
+
+def test_so_does_one_of_a_run_that_read_a_local_which_is_now_withdrawn(lab):  # bug 5863
+    lab.fmu("m", [Y, var("v", 5, "local")], step="if (t > 50) return 3;")
+    lab.up(more='policy.m.locals = ["v"]')
+    file = lab.scenario("run", {"a": ("m", 'locals = ["v"]')}, step=1, stop=100)
+    reference = lab.wait(lab.submit(file))["error"].split("reference ")[1].rstrip(".")
+    config = lab.dir / "nodes/s-1/host.toml"
+    config.write_text(re.sub(r'\[\s*"v",?\s*\]', "[]", config.read_text()))
+    until(lambda: lab.convoy("check", file).returncode)
+    assert "failed at step" in lab.convoy("host", "replay", reference, "--config", config).stdout

@@ -24,6 +24,7 @@ from convoy.host.owner.config import TEXT_BYTES, HostConfig
 from convoy.scenario.model.interface import Interface
 from convoy.scenario.model.sized_variables import inlets
 from convoy.text import printable, quoted
+from convoy.vault.access import remove
 from convoy.wire.messages.saved_inputs import AskInputs, SavedInputs
 
 
@@ -43,7 +44,10 @@ def replay(config: HostConfig, reference: str, csv_folder: Path | None) -> bool:
         spec = _fetch(AskInputs(entry["run"], entry["units"][0]), folder).spec
         if not spec or [(unit.model, unit.sha256) for unit in spec.units] != builds:
             raise ConvoyError("the broker gave another group than the audit log names")
-        models = [own[each] for each in builds]
+        models = [  # with the locals that the run read, which may no longer be published
+            with_access(model, replace(model.access, locals=unit.locals))
+            for unit, model in zip(spec.units, map(own.__getitem__, builds), strict=True)
+        ]
         interfaces = [
             Interface(
                 config.supplier, m.name, m.sha256, "", m.fmi_version, m.inputs, m.outputs, m.parameters,
@@ -57,11 +61,16 @@ def replay(config: HostConfig, reference: str, csv_folder: Path | None) -> bool:
         order = models, csv_folder and str(csv_folder.absolute()), entry.get("step", 0)
         checked_file.write(folder / replay_process.ORDER, order)
         status = _run(folder, entry["units"])
-        if entry.get("in_runner") and status in (0, replay_process.ONLY_DIFFERS):
+        in_runners = entry["units"] if entry.get("in_runner") else entry.get("in_runners")
+        if in_runners and status in (0, replay_process.ONLY_DIFFERS):
             print("The units failed in runners, so they now run in those.", flush=True)
-            contained = [replace(each, is_contained=True) for each in models]
+            contained = [
+                replace(m, is_contained=u.name in in_runners) for u, m in zip(spec.units, models, strict=True)
+            ]
             checked_file.write(folder / replay_process.ORDER, (contained, *order[1:]))
             (folder / replay_process.PROGRESS).unlink()
+            for used in folder.glob("process-*"):  # by open units
+                remove(used)
             status = _run(folder, entry["units"])
         return not status
 
@@ -72,7 +81,7 @@ def _model(config: HostConfig, name: str, sha256: str, folder: Path) -> Model:
         raise Refused(f"this host no longer has build {sha256[:12]} of {name}")
     model = unpack(fmu, folder, own.text_bytes or TEXT_BYTES, config.wine)
     texts = tuple(each.name for each in inlets(model) if policy.guarded(each, rules))
-    confinement.require(model := replace(with_access(model, own.access()), name=name, guarded_text=texts))
+    confinement.require(model := replace(model, access=own.access(), name=name, guarded_text=texts))
     return model
 
 
