@@ -6,9 +6,9 @@
 
 **Cause.** `evaluate_end` let such a state leave whenever the model had indicators, whether or not one would turn there.
 
-**Fix.** It leaves only if an indicator may turn there (see 5449). That cures models whose indicators are smooth.
+**Fix.** It leaves only if an indicator turns there (see 5449). That cures models whose indicators are smooth.
 
 **What is left.** OpenModelica's are -1 or 1, and FMI 2.0 does not say what they depend on. Two exports that differ only beyond the edge, one with an event there and one with an Error, give the same answers to every call inside it. No call is allowed after an Error.
-So a solver either misses the event in silence or fails the other model. Convoy fails, as CVode does.
+Such an indicator may also lag, so that it shows nothing until all variables are read. So a solver either misses the event in silence or fails the other model. Convoy fails, as CVode does.
 
-**Test.** `test_a_state_that_comes_to_rest_at_its_limit_stays_within_it`, which is expected to fail for an indicator that jumps. It replaces two tests. One had a constant indicator of 1 beside `sqrt(1 - x)`, and passed; that case is now one of the expected failures.
+**Test.** `test_a_state_that_comes_to_rest_at_its_limit_stays_within_it`, which is expected to fail for a dead stop beside an indicator that jumps. It replaces two tests, and has all their cases.

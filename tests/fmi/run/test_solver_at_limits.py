@@ -1,16 +1,22 @@
 """Convoy's solver on states that come to rest at a limit."""
 
+import hashlib
+import itertools
 import math
 
+import numpy as np
 import pytest
 from support.integrated import run, start_fixture, times  # noqa: F401
 
+from convoy.scenario.model import solvers
 
+
+@pytest.mark.parametrize("indicator", ["x[0] - 1", "x[0] > 1", "x[0] > 1 ? .5 : -.5", "fmax(x[0] - 1, 0)"])
 @pytest.mark.parametrize("declared", ["", 'min="0" max="1"'])
-def test_an_event_at_a_declared_limit_is_seen(start, declared):
+def test_an_event_at_a_declared_limit_is_seen(start, declared, indicator):  # bugs 5355 and 5882
     battery = {
         "slopes": "dx[0] = x[0] < 1 ? u : 0;",
-        "crossings": "z[0] = x[0] - 1;",
+        "crossings": f"z[0] = {indicator};",
         "event": "m.mode = x[0] >= 1;",
         "y2": "m.mode",
     }
@@ -28,21 +34,15 @@ def test_a_state_that_decays_is_never_shown_below_zero(start, declared):
 
 JUMPS = "z[0] = x[0] < 0.7 ? -1 : 1;"  # as OpenModelica's indicators do
 PASSES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5181: it may turn beyond the edge")
+DEAD = "x[0] < 1 ? 0.3 : 0"
 
 
 @pytest.mark.parametrize(
     ("slope", "crossings"),
     [
-        ("1e4 * (1 - x[0])", JUMPS),
-        *(
-            case
-            for arrives in ("sqrt(1 - x[0])", "x[0] < 1 ? 0.3 : 0")
-            for case in (
-                (arrives, ""),
-                (arrives, "z[0] = x[0] - 0.7;"),
-                pytest.param(arrives, JUMPS, marks=PASSES),
-            )
-        ),
+        *itertools.product(["1e4 * (1 - x[0])", "sqrt(1 - x[0])"], ["z[0] = 1;", JUMPS]),
+        *itertools.product(["sqrt(1 - x[0])", DEAD], ["", "z[0] = x[0] - 0.7;"]),
+        pytest.param(DEAD, JUMPS, marks=PASSES),
     ],
 )
 def test_a_state_that_comes_to_rest_at_its_limit_stays_within_it(start, slope, crossings):
@@ -68,6 +68,30 @@ def test_a_tank_that_drains_is_seen_to_be_empty(start, step_s, crossings):
     assert list(is_empty) == list(times(300, step_s) > 2 / 0.77)
 
 
+@pytest.mark.parametrize(
+    ("slope", "indicator"),
+    [
+        ("-sqrt(fabs(x[0]))", "x[0] < 0.5 ? 1 : -1"),  # bug 5880
+        ("-x[0] / (x[0] + 1e-12)", "-x[0]"),
+        ("-copysign(sqrt(fabs(x[0])), x[0])", "x[0] < 0 ? 1 : -1"),  # bug 5881
+        ("-sqrt(x[0])", "u - 1"),  # bug 5883
+        ("-sqrt(x[0])", "-x[0]"),
+    ],
+)
+def test_a_tank_stays_on_its_limit_unless_it_can_rest_beyond(start, slope, indicator):
+    tank = {"start": "x[0] = 1;", "slopes": f"dx[0] = 0.77 * {slope};", "crossings": f"z[0] = {indicator};"}
+    level, _ = run(start(states=1, indicators=1, declared='min="0"', **tank), [0] * 100)
+    assert level.min() >= 0 and level[-1] == pytest.approx(0, abs=1e-6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5449: it could not rest beyond the edge")
+def test_a_tank_that_could_flow_back_is_seen_to_be_empty(start):
+    tank = {"start": "x[0] = 1;", "slopes": "dx[0] = -copysign(sqrt(fabs(x[0])), x[0]);", "y2": "m.mode"}
+    empty = {"crossings": "z[0] = -x[0];", "event": "if (x[0] <= 0) m.mode = 1;"}
+    _, is_empty = run(start(states=1, indicators=1, declared='min="0"', **tank, **empty), [0] * 40)
+    assert is_empty[-1]
+
+
 HELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5172: its slope passes for noise")
 
 
@@ -81,4 +105,36 @@ def test_a_tank_that_fills_slowly_overflows_on_time(start, stiffness, step_s):
     }
     _, overflow = run(start(step_s, stiffness, states=2, **tank), [math.sin(k / 50) for k in range(2000)])
     assert not overflow[:967].any()
-    assert overflow[968:] == pytest.approx(1e-4, rel=0.03)
+    assert overflow[968:] == pytest.approx(1e-4, rel=0.01, abs=stiffness * 2**-52)
+
+
+def levels_at_a_check_valve(start, stiffness, step_s, inflow):
+    tanks = {
+        "start": f"x[0] = 1 - {inflow} * {step_s} * 2000, x[1] = 1;",
+        "slopes": f"double flow = p * fmax(x[0] - x[1], 0); dx[0] = {inflow} - flow, dx[1] = flow;",
+    }
+    return run(start(step_s, stiffness, states=2, y2="x[1]", **tanks), [0] * 6000)
+
+
+@pytest.mark.parametrize(("step_s", "inflow"), [(0.05, 1e-4), (1, 1e-4), (0.05, 1e-3)])
+@pytest.mark.parametrize("stiffness", [1e3, 1e4, 1e7])
+def test_two_tanks_with_a_check_valve_rise_together(start, stiffness, step_s, inflow):  # bug 5884
+    first, second = levels_at_a_check_valve(start, stiffness, step_s, inflow)
+    rise = inflow * (times(6000, step_s) - 2000 * step_s)
+    assert first == pytest.approx(1 + np.minimum(rise, rise / 2), abs=3e-5)
+    assert second == pytest.approx(1 + np.maximum(0, rise / 2), abs=3e-5)
+
+
+def test_a_tank_at_its_rim_is_not_thrown_off_by_the_others(start):  # bug 5885
+    tanks = {
+        "start": "for (int i = 0; i < 30; i++) x[i] = 1 - 1e-5 * (i + 1.3);",
+        "slopes": "for (int i = 0; i < 30; i++) dx[i] = 1e-4 * (.5 + sin(t + i)) - p * fmax(x[i] - 1, 0);",
+        "y": "x[0] > 1",
+    }
+    overflows, calls = run(start(0.01, 1e9, states=30, **tanks), [0] * 6000)
+    assert overflows.sum() == pytest.approx(3019, abs=10) and calls[-1] < 100_000
+
+
+def test_the_bits_at_a_kink_are_those_of_the_solvers_version(start):
+    rows = np.array(levels_at_a_check_valve(start, 1e4, 0.05, 1e-4)).tobytes()
+    assert hashlib.sha256(rows).hexdigest()[:16] == {3: "976ca89a7444f682"}[solvers.VERSION]

@@ -41,6 +41,16 @@ static bool search(Solver *s, double h, double time, double *reached, double *be
     return true;
 }
 
+/* What a state had missed, the Jacobian has given to those that its limit feeds. More than the tolerance they cannot have kept. */
+static void take_back(Solver *s, int j, double gain) {
+    Columns matrix = s->jacobian.matrix;
+    ENTRIES(e, matrix, j) {
+        int i = matrix.rows[e];
+        double change = gain * matrix.values[e] / s->diagonal[j];
+        if (i != j && fabs(change) <= 2 * s->tolerance * size_of(s, i)) s->next_states[i] += change;
+    }
+}
+
 bool holds_free(Solver *s, double h, double time) {
     double *reached = s->scratch[0], *beyond = s->scratch[1];
     bool is_any_held = false;
@@ -52,7 +62,10 @@ bool holds_free(Solver *s, double h, double time) {
         reached[i] = x, beyond[i] = is_held ? goal : x, is_any_held |= is_held;
     }
     if (!is_any_held) return true;
+    double *held_at = memcpy(s->scratch[2], s->next_states, s->state_count * sizeof(double));
     if (!search(s, h, time, reached, beyond)) return false;
     memcpy(s->next_states, reached, s->state_count * sizeof(double));
+    EACH_STATE(j) if (reached[j] != held_at[j]) take_back(s, j, reached[j] - held_at[j]);
+    if (!point_confine(s, h)) return false;
     return point_evaluate(s, time);
 }

@@ -227,7 +227,7 @@ bool jacobian_refresh(Solver *s, double h) {
         fill(s);
         if (has_failed(s)) return false;
     }
-    s->at.strength = strength_of(s);
+    s->at.is_kinked = !explains_response(s, h), s->at.strength = strength_of(s);
     s->at.refreshed_at = s->at.evaluations, s->at.depends_on_time = true, s->factored_for = NAN;
     return !has_failed(s);
 }
@@ -236,6 +236,8 @@ bool jacobian_refresh(Solver *s, double h) {
 bool jacobian_is_stale(Solver *s, double h) {
     if (!s->at.entry_count) return s->state_count;
     if (!is_stiff(s, h) && (!s->at.level || s->at.evaluations < s->at.probed_at + UNPROBED_EVALUATIONS)) return false;
+    /* Its columns may be from both sides of a kink, and the probe from the side that the states have since gone to. */
+    if (s->at.is_kinked && is_stiff(s, h) && s->at.evaluations - s->at.refreshed_at >= s->jacobian.colour_count) return true;
     s->at.probed_at = s->at.evaluations;
     EACH_STATE(i) aim(s, i, s->states[i], 0);
     const double *response = probe(s, s->at.time, s->states, s->slopes);
@@ -257,9 +259,12 @@ void jacobian_in_time(Solver *s, double h) {
 /* A state can lose its stiffness within a substep, as when friction lets go. Its whole defect then counts as an error.
  * Gives the largest, in tolerances, or -1 if no probe was needed. A smaller defect is left to the next substep's probe. */
 double jacobian_doubt(Solver *s, double h, double end_time, const double *defects) {
-    bool is_doubtful = false, is_any_held = false;
-    if (is_stiff(s, h)) EACH_STATE(i) is_doubtful |= fabs(defects[i]) > s->tolerance * size_of(s, i), is_any_held |= holds_show(s, i, h);
-    if (is_doubtful || is_any_held) EACH_STATE(i) aim(s, i, s->next_states[i], s->next_states[i] - s->states[i]);
+    bool is_doubtful = false;
+    if (is_stiff(s, h)) EACH_STATE(i) {
+        bool is_off = fabs(defects[i]) > s->tolerance * size_of(s, i);
+        if (is_off || holds_show(s, i, h)) aim(s, i, s->next_states[i], s->next_states[i] - s->states[i]);
+        is_doubtful |= is_off;
+    }
     if (!is_doubtful) return -1;
     const double *response = probe(s, end_time, s->next_states, s->next_slopes);
     double worst = 0;

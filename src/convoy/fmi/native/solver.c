@@ -107,39 +107,50 @@ static double off_edge(const Solver *s, int i, double share) {
     return s->next_states[i] + edge_of(s, i) * share * larger(size_of(s, i), fabs(s->next_states[i]));
 }
 
-static bool place_inside(Solver *s, double time, double share) {
+static bool slopes_inside(Solver *s, double time, double share, double *slopes) {
     EACH_STATE(i) s->scratch[0][i] = off_edge(s, i, -share);
-    return model_place(s, time, s->scratch[0]);
+    return model_place(s, time, s->scratch[0]) && model_slopes(s, slopes);
 }
 
-/* Whether an indicator may turn that share beyond the edges, to judge from as far inside. One that only jumps, between
- * -1 and 1, gives no sign of that. */
-static bool may_turn_beyond(Solver *s, double time, double share, double *inside) {
-    if (!place_inside(s, time, share) || !model_indicators(s, inside)) return false;
-    for (int i = 0; i < s->indicator_count; i++) {
-        double z = s->next_indicators[i];
-        if ((2 * z - inside[i] > 0) != (z > 0) || (fabs(z) == 1 && fabs(inside[i]) == 1)) return true;
-    }
+/* Whether an indicator differs between the edges and `next_states`. One that is -1 or 1 may lag, and show that only later. */
+static bool turns_beyond(Solver *s, double time, bool waits_for_lags) {
+    double *beyond = s->edge_indicators;
+    if (!model_place(s, time, s->next_states) || !model_indicators(s, beyond)) return false;
+    for (int i = 0; i < s->indicator_count; i++)
+        if ((beyond[i] > 0) != (s->next_indicators[i] > 0) || (waits_for_lags && fabs(beyond[i]) == 1)) return true;
     return false;
 }
 
-/* A range is no limiter: a state that was put on its edge, and still moves outwards there, does leave it. So does one that
- * truly arrives there, if an event may be due: an indicator may turn only beyond the edge, and not at once.
- * One whose slope fades with its distance only ever comes nearer, and stays. */
-static bool evaluate_end(Solver *s, double time) {
-    bool is_on_edge = false, has_left = false;
-    double *near = s->scratch[1], *far = s->scratch[2], margin = s->tolerance / 16;
-    if (!point_evaluate(s, time)) return false;
-    EACH_STATE(i) is_on_edge |= edge_of(s, i) != 0;
-    if (!is_on_edge) return true;
-    bool may_be_due = s->indicator_count && may_turn_beyond(s, time, margin, s->edge_indicators) && place_inside(s, time, 0x1p-44) &&
-                      model_slopes(s, near) && place_inside(s, time, 0x1p-32) && model_slopes(s, far);
+/* An indicator may turn only beyond an edge. So a state passes its edge if one does, and if it truly arrives: the model
+ * stops it dead, or its slope fades more slowly than its distance and is zero from there on. Any other may only come ever
+ * nearer, or would swing or run away out there. */
+static bool pass_edges(Solver *s, double time) {
+    double *near = s->scratch[1], *far = s->scratch[2], *edges = s->scratch[0], *must_rest = near;
+    if (!slopes_inside(s, time, 0x1p-44, near) || !slopes_inside(s, time, 0x1p-32, far)) return false;
+    bool stops_dead = false, has_moved = false;
     EACH_STATE(i) {
         int edge = edge_of(s, i);
-        if (edge * s->next_slopes[i] > 0) s->next_states[i] = unconfined(s, i), has_left = true;
-        else if (may_be_due && edge * near[i] > fabs(far[i]) / 1024) s->next_states[i] = off_edge(s, i, margin), has_left = true;
+        double x = edges[i] = s->next_states[i], beyond = off_edge(s, i, s->tolerance / 16);
+        bool is_dead = edge * near[i] > fabs(far[i]) / 2, arrives = edge * near[i] > fabs(far[i]) / 1024 && !s->next_slopes[i];
+        if (is_dead || arrives) s->next_states[i] = edge * (unconfined(s, i) - beyond) > 0 ? unconfined(s, i) : beyond;
+        must_rest[i] = arrives && !is_dead, stops_dead |= is_dead, has_moved |= s->next_states[i] != x;
     }
-    return !(has_left || s->indicator_count) || point_evaluate(s, time);
+    bool passes = has_moved && turns_beyond(s, time, stops_dead && may_lag(s)) && point_evaluate(s, time);
+    EACH_STATE(i) passes &= !(must_rest[i] && s->next_slopes[i]);
+    if (!passes) memcpy(s->next_states, edges, s->state_count * sizeof(double));
+    return passes;
+}
+
+/* A range is no limiter: a state that was put on its edge, and still moves outwards there, does leave it. */
+static bool evaluate_end(Solver *s, double time) {
+    bool has_left = false, is_on_edge = false;
+    if (!point_evaluate(s, time)) return false;
+    EACH_STATE(i) {
+        if (edge_of(s, i) * s->next_slopes[i] > 0) s->next_states[i] = unconfined(s, i), has_left = true;
+        is_on_edge |= edge_of(s, i) != 0;
+    }
+    if (has_left && !point_evaluate(s, time)) return false;
+    return !(is_on_edge && s->indicator_count) || pass_edges(s, time) || point_evaluate(s, time);
 }
 
 /* The method damps whatever is too fast for a substep, even a motion that grows. While that is smaller than the tolerance,

@@ -32,6 +32,7 @@ typedef struct {
     int64_t level;   /* a substep is the unit's step, halved so many times */
     int64_t evaluations, refreshed_at, probed_at, next_scan_at; /* counts of the model's evaluations */
     int64_t entry_count;                             /* of the Jacobian. 0 until it has been worked out */
+    int64_t is_kinked;                               /* the Jacobian did not explain its own probe */
     int64_t uses_directions, depends_on_time, upset;
 } Progression;
 
@@ -65,7 +66,7 @@ typedef struct Solver {
     double *diagonal;    /* of the Jacobian */
     double *response;    /* of the slopes to the probe, where the Jacobian was worked out */
     double *next_indicators, *inner_indicators; /* at a substep's end, and at its second stage */
-    double *edge_indicators;                    /* with the states that end on an edge of their range just inside it */
+    double *edge_indicators;                    /* just beyond the edges of their ranges, on which some states end */
     double *declared_nominals, *least, *most;
     double *earlier_states;                     /* just before a state event */
     double *slopes, *next_states, *next_slopes, *time_slopes, *defects, *stages[STAGES], *scratch[3];
