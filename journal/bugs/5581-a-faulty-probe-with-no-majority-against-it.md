@@ -8,4 +8,4 @@
 
 **Fix and cost.** See [disputed probes](../disputed-probes.md).
 
-**Tests.** In `tests/broker/test_faulty_hosts.py`: `test_one_that_errs_in_its_probe_finishes_no_run_beside_one_sound_host`, the four after it, and their random stories.
+**Tests.** In `tests/broker/test_faulty_hosts.py`: `test_one_that_errs_in_its_probe_finishes_no_run_beside_one_sound_host`, and those after it that name a probe.

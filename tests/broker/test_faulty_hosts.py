@@ -108,6 +108,17 @@ def test_two_kinds_of_host_never_check_each_other():
     assert (status.state, status.on_one_host) == ("finished", ["u1"])
 
 
+def test_a_host_that_starts_to_probe_during_a_run_checks_it_before_it_finishes():
+    start_faulty_host(cluster := Cluster(), platform=WRONG)
+    runs = cluster.submit([toys.ring(["ash", "cedar"], 100)])
+    cluster.run(2)
+    start_probing(cluster, "cedar-2", 30)
+    cluster.run(20)
+    assert "cedar-2 is still preparing" in cluster.status(runs)[0].notes[0]
+    (status,) = cluster.finish(runs)
+    assert status.state == "failed" and "may be wrong" in status.error
+
+
 def start_probing(cluster, name, seconds):
     """A sound host that offers the model only after so long."""
 

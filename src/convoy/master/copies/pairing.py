@@ -119,13 +119,15 @@ class Pairing:
             return f"{listed(sorted(barred))} was outvoted, and no other host will take it on its platform."
         if slot.second or slot.marks.repeated >= self._exact.read_step(slot.marks):
             return None
-        if probing := self.probing(slot):
-            return f"its rows wait for a second host, and {listed(probing)} is still preparing its model."
         if (parties := self._differences.parties(slot)) and not self.candidates(slot):
             return (
                 f"{' and '.join(sorted(parties))} gave different rows, so it waits for another host of"
                 f" {group.supplier} to judge them."
             )
+        if not disputes.has_doubt(group, self._hosts):
+            return None
+        if probing := self.probing(slot):
+            return f"its rows wait for a second host, and {listed(probing)} is still preparing its model."
         if rivals := [host.name for host in self.candidates(slot) if not host.runs(group)]:
             return (
                 f"{listed(rivals)} gave other outputs in the model's probe than {slot.last_host}, so rows are"

@@ -19,21 +19,24 @@ def _is_doubted(group: Group, unit: UnitSpec, hosts: Hosts) -> bool:
     return platforms.has_rows(unit.platform) and (unit.sha256, unit.platform) not in seconded
 
 
-def _has_doubt(group: Group, hosts: Hosts) -> bool:
+def has_doubt(group: Group, hosts: Hosts) -> bool:
     return any(_is_doubted(group, unit, hosts) for unit in group.spec.units)
 
 
 def rivals_group(group: Group, host: Host, hosts: Hosts) -> Group | None:
     """The group on this host's platforms, if they differ only in rows that no second host has given."""
-    units = []
-    for unit in group.spec.units:
-        offered = host.models.get((unit.model, unit.sha256))
-        own = offered.interface.platform if offered else unit.platform
-        is_disputed = platforms.dispute(own, unit.platform) and _is_doubted(group, unit, hosts)
-        units.append(replace(unit, platform=own) if is_disputed else unit)
+    own = {
+        unit.name: platform
+        for unit in group.spec.units
+        if (offered := host.models.get((unit.model, unit.sha256)))
+        and platforms.dispute(platform := offered.interface.platform, unit.platform)
+        and _is_doubted(group, unit, hosts)
+    }
+    if not (own and hosts.may_take_later(group, ())):  # a platform that is just gone has no rivals
+        return None
+    units = (replace(unit, platform=own.get(unit.name, unit.platform)) for unit in group.spec.units)
     moved = replace(group, spec=replace(group.spec, units=(*units,)))
-    is_rival = moved != group and host.could_hold(moved)
-    return moved if is_rival and hosts.may_take_later(group, ()) else None  # or the platform is just gone
+    return moved if host.could_hold(moved) else None
 
 
 def is_probing(group: Group, host: Host, hosts: Hosts) -> bool:
@@ -45,15 +48,15 @@ def is_probing(group: Group, host: Host, hosts: Hosts) -> bool:
 
 def outvoted(group: Group, hosts: Hosts) -> set[str]:
     """The hosts with the group's platforms, if those are in doubt and two hosts have given a rival's."""
-    own = hosts.by_supplier[group.supplier] if _has_doubt(group, hosts) else []
+    own = hosts.by_supplier[group.supplier] if has_doubt(group, hosts) else []
     rivals = [moved for host in own if host.reachable and (moved := rivals_group(group, host, hosts))]
-    is_lost = any(rivals.count(moved) > 1 or not _has_doubt(moved, hosts) for moved in rivals)
+    is_lost = any(rivals.count(moved) > 1 or not has_doubt(moved, hosts) for moved in rivals)
     return {host.name for host in own if is_lost and host.runs(group)}
 
 
 def reason_to_wait(group: Group, hosts: Hosts) -> str | None:
     """A run keeps its platforms once it has begun, so it does not begin while they may be outvoted."""
-    if not _has_doubt(group, hosts):
+    if not has_doubt(group, hosts):
         return None
     up = [host for host in hosts.by_supplier[group.supplier] if host.reachable]
     if probing := [host.name for host in up if is_probing(group, host, hosts)]:
