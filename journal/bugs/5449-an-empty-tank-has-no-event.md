@@ -6,7 +6,7 @@
 
 **Cause.** A state that slowed down to rest on its edge stayed exactly there. Its indicator reached 0 and never turned, so the solver entered no event.
 
-**Fix.** A state that was put on its edge, and truly arrives there, is tried a sixteenth of the tolerance beyond. It stays there only if an indicator has turned, and its slope is zero. Otherwise it goes back.
+**Fix.** A state that was put on its edge, and truly arrives there, is tried half the tolerance beyond. It stays there only if an indicator has turned, and its slope is zero. Otherwise it goes back.
 It arrives if its slope fades more slowly than its distance: two points inside tell that, as they told a dead stop before. The method's own overshoot would not do, as that can be 1e-11, which an indicator with hysteresis misses.
 
 **Other ways.** An event at the edge itself does nothing for OpenModelica, whose relation is false at exactly 0. Our first fix guessed from inside whether an indicator may turn, and never went back. That caused [four bugs](5880-states-were-pushed-past-their-limits.md).

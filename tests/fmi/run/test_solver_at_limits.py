@@ -11,8 +11,13 @@ from support.integrated import run, start_fixture, times  # noqa: F401
 from convoy.scenario.model import solvers
 
 
-@pytest.mark.parametrize("indicator", ["x[0] - 1", "x[0] > 1", "x[0] > 1 ? .5 : -.5", "fmax(x[0] - 1, 0)"])
-@pytest.mark.parametrize("declared", ["", 'min="0" max="1"'])
+INDICATORS = ["x[0] - 1", "x[0] > 1", "x[0] > 1 ? .5 : -.5", "fmax(x[0] - 1, 0)"]
+
+
+@pytest.mark.parametrize(
+    ("declared", "indicator"),
+    [*itertools.product(["", 'min="0" max="1"'], INDICATORS), ('max="1"', "x[0] - 1 - 1e-6")],
+)
 def test_an_event_at_a_declared_limit_is_seen(start, declared, indicator):  # bugs 5355 and 5882
     battery = {
         "slopes": "dx[0] = x[0] < 1 ? u : 0;",

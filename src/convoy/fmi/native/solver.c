@@ -130,7 +130,7 @@ static bool pass_edges(Solver *s, double time) {
     bool stops_dead = false, has_moved = false;
     EACH_STATE(i) {
         int edge = edge_of(s, i);
-        double x = edges[i] = s->next_states[i], beyond = off_edge(s, i, s->tolerance / 16);
+        double x = edges[i] = s->next_states[i], beyond = off_edge(s, i, s->tolerance / 2);
         bool is_dead = edge * near[i] > fabs(far[i]) / 2, arrives = edge * near[i] > fabs(far[i]) / 1024 && !s->next_slopes[i];
         if (is_dead || arrives) s->next_states[i] = edge * (unconfined(s, i) - beyond) > 0 ? unconfined(s, i) : beyond;
         must_rest[i] = arrives && !is_dead, stops_dead |= is_dead, has_moved |= s->next_states[i] != x;
