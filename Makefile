@@ -4,7 +4,7 @@ BIN := $(VENV)/bin
 NATIVE := $(wildcard src/convoy/*/native/* src/convoy/fmi/runner/*.[ch] src/convoy/fmi/wine/*.[ch])
 PIP_INSTALL := pip install --quiet --disable-pip-version-check
 
-.PHONY: demo install test test-heavy test-all hunt search lint client-wheel wheel-demo bench-smoke
+.PHONY: demo install test test-heavy test-all hunt search soak lint client-wheel wheel-demo bench-smoke
 
 demo: $(VENV)/.installed
 	$(BIN)/convoy demo
@@ -47,6 +47,10 @@ search: $(VENV)/.developing
 	status=0; for main in tests/sim/__main__.py tests/sim/*/__main__.py; do \
 	    PYTHONPATH=tests $(BIN)/python -m $$(dirname $${main#tests/} | tr / .) --first $(FIRST) --seeds $(SEEDS) || status=1; \
 	done; exit $$status
+
+# Each kind of model at full length, and at ten times that.
+soak: $(VENV)/.developing
+	$(BIN)/python -m bench soak
 
 lint: $(VENV)/.developing
 	$(BIN)/ruff check .

@@ -39,6 +39,7 @@ BENCHMARKS = {
     "near": "a batch whose suppliers are nearer to one site than to the others",
     "archive": "how long ended batches take to reach an archive, and to be read from it",
     "years": "a broker's memory and restart after a million ended runs",
+    "soak": "each kind of model at full length and at ten times that: rows, time, memory and disks",
     "release": "small batches that an earlier release can run too, to compare two",
     "upgrade": "a rolling upgrade from an earlier release, with runs under way",
 }

@@ -28,6 +28,7 @@ MOMENTS = {  # the arguments, and something that the output must hold; the slowe
     "heir": ("--runs 4 --costly 1 --substeps 50 --after 3", "every saved row equals"),
     "crowded": ("--runs 3 --at 2000 --watch 8", "every saved row is right"),
     "upgrade": (f"{CONVOY} hosts --steps 2000", "4 of 4 results from the new client equal"),
+    "soak": ("scouts --steps 20 --rows-only", "every row is right"),
     "near": ("--runs 1 --steps 50", "every result equals"),
     "release": ("campaign --runs 2 --steps 50", "campaign, all right"),
     "fair": ("--runs 4 --steps 10 --seconds 1", "with shares of 1 and 3"),

@@ -15,5 +15,5 @@ figures are from the time of the decision. The current ones are in [docs](../doc
 | Trust | [Private values](private-values.md), [current builds](current-builds.md), [Identity](identity.md), [the register](register.md), [keys can change](keys-can-change.md), [hosts can leave](hosts-can-leave.md), [boundaries](boundaries.md), [a customer's own models](own-models.md), [local variables](local-variables.md), [one policy for all hosts](policy-across-hosts.md), [closing is a record](closing-is-a-record.md), [the model library](model-library.md), [pins and proof](pins-and-proof.md), [an instance's files](own-files.md), [fixed paths and shared processes](confinement.md), [an instance's ports](fixed-ports.md), [namespaces in place of intercepted calls](own-namespaces.md), [the audit log](audit-log.md) |
 | Connections | [The transport](transport.md), [how offers travel](offers.md), [a client that installs anywhere](portable-client.md), [plain HTTP](plain-http.md), [upgrades](upgrades.md), [a client's failover](client-failover.md), [late requests](late-requests.md), [the fleet's relay](relay.md) |
 | Engineers' tools | [Variants](variants.md), [their layers](layers.md), [branches](branches.md), [sums and expressions](arithmetic.md), [inputs and batch names](inputs-and-batch-names.md), [their times at full size](engineers-timings.md), [stated times](stated-times.md), [Submission](submission.md), [drawing cases](sampling.md), [shared tables](shared-tables.md), [status](status.md), [forecasts](forecast.md), [why a run is slow](why-it-is-slow.md), [result files](result-files.md), [CSV](csv-reading.md), [units in headings](units-in-headings.md), [stated inputs](stated-inputs.md), [rounded times](rounded-times.md), [what a signal means](meaning.md), [SSP](ssp-import.md), [the dashboard](dashboard.md), [judging a night](judging.md), [tolerances](tolerances.md), [counting warnings](warnings.md) |
-| Checking | [Steady tests](steady-tests.md), [A short manual](short-manual.md), [the size of the source and the time of the tests](size-of-the-source.md), [The whole-system simulator](whole-system-simulator.md), [the promises](checking-the-promises.md), [their list and latest results](promise-list.md), [making checks strict again](strict-checks.md), [documents that disagreed](documents-that-disagreed.md), [Windows models, the client, HTTP, replay and the dashboard](checking-reach.md), [old experiments](experiments/README.md) |
+| Checking | [Steady tests](steady-tests.md), [the soak and the stated limits](soak.md), [A short manual](short-manual.md), [the size of the source and the time of the tests](size-of-the-source.md), [The whole-system simulator](whole-system-simulator.md), [the promises](checking-the-promises.md), [their list and latest results](promise-list.md), [making checks strict again](strict-checks.md), [documents that disagreed](documents-that-disagreed.md), [Windows models, the client, HTTP, replay and the dashboard](checking-reach.md), [old experiments](experiments/README.md) |
 | Figures | [What the fixes of 0.8.0 cost](cost-of-the-fixes-of-0.8.0.md), [The closing timings of 0.7.0](figures/closing-timings-0.7.0.md), [The figures from before 0.7.0](figures/before-0.7.0.md), [The closing timings of 0.6.0](figures/closing-timings-0.6.0.md), [The figures at 0.6.0, in full](figures/in-full.md), [0.6.0 at full size](figures/at-full-size.md), [What the new rules of 0.6.0 cost](figures/cost-of-the-new-rules.md), [Power loss and images on separate machines](figures/power-loss-and-images.md), [What the fixes of 0.5.0 cost](figures/cost-of-the-fixes.md), [the closing timings of 0.4.0](figures/closing-timings.md), [one machine](figures/one-machine.md), [separate machines](figures/separate-machines.md), [earlier releases](figures/earlier-releases.md), [scouts](figures/scouts.md), [public FMUs and SSP](figures/public-fmus.md), [commands](figures/commands.md), [forecasts](figures/forecasts.md), [chaos and simulators](figures/promises.md), [log, vault, relay and models](figures/parts.md) |
