@@ -213,3 +213,11 @@ def test_a_run_still_says_who_cancelled_it_and_when(old, source, whole_batch):
             before.cancelled_at,
         )
         await_archiving(new)
+
+
+def test_an_archive_alone_shows_who_cancelled_a_batch():  # bug 5867
+    old = ArchivingCluster()
+    old.demand(rq.Cancel(batch_of(old.submit([ring(100_000)]))))
+    await_archiving(old)
+    (before,), (after,) = (each.demand(rq.GetBatches()).batches for each in (old, Recovered(old, [])))
+    assert before.cancelled and after.cancelled == before.cancelled

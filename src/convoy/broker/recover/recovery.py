@@ -29,6 +29,7 @@ from convoy.master.placement import needs
 from convoy.wire.formats.records import Job, Kind
 from convoy.wire.formats.shared_tables import Numbers
 from convoy.wire.messages.requests import Act
+from convoy.wire.messages.status import RunStatus
 
 Version = LogCopy | ArchivedRun
 
@@ -152,11 +153,11 @@ class Recovery:
         archived = [each for each in archived if each.found.index.has_rows]
         expired = (each for each in figures if each.has_expired or known.has_expired)
         if found := next(expired, None) or self._unrivalled(batch, indexes, archived):
-            entries = self._copy_files(batch, indexes, found)
+            entries = self._copy_files(batch, indexes, known, found)
         elif figures and not (archived or self._has_logs(batch, indexes)):
             self._lose(NO_ROWS, batch.id)
             seal = structs.replace(figures[0].seal, was_found=True)
-            entries = self._copy_files(batch, indexes, replace(figures[0], seal=seal))
+            entries = self._copy_files(batch, indexes, known, replace(figures[0], seal=seal))
         else:
             entries = self._write_logs(batch, indexes, known, archived)
         entries += (Cancelled(batch.id, index, act) for index, act in known.cancellations.items())
@@ -194,7 +195,7 @@ class Recovery:
         run = ArchivedRun(own, index + 1) if index + 1 in own.found.statuses else None
         return run is None or run.job is None or max(map(_worth, rivals)) > _worth(run)
 
-    def _copy_files(self, batch: Batch, indexes: list[int], found: Found) -> list[Effect]:
+    def _copy_files(self, batch: Batch, indexes: list[int], known: Known, found: Found) -> list[Effect]:
         lost = set(contents.copy(found, self._sources.shelves, self._archives))
         pieces = (
             p for p in found.index.all_pieces() if p.file in lost and files.kind_of(p.file) != "exchange"
@@ -215,6 +216,7 @@ class Recovery:
                 self._lose(DAMAGED, batches.run_id(batch.id, index))
             elif status := found.statuses.get(index + 1):
                 self._states[status.state] += 1
+                self._note_cancellation(index, status, known)
             else:
                 raise contents.unsteady(batch.id)
         for number in sorted(number for number in broken if number > batch.runs):
@@ -295,17 +297,18 @@ class Recovery:
             else:
                 self._states[end.state] += 1
             return best
-        for other in (each.end for each in versions):
-            if other and other.state == "cancelled" and None not in known.cancellations:
-                act = Act(
-                    other.cancelled_by or "somebody", other.cancelled_at or other.ended_at or self._unix_s
-                )
-                known.cancellations.setdefault(index, act)
+        for other in filter(None, (each.end for each in versions)):
+            self._note_cancellation(index, other, known)
         if known.was_archived and batch.id not in self._sources.archived:
             self._lose(NO_ARCHIVE, run)  # its end, that is. It goes on from an older store's rows
         self._report.cut_short += [run] * best.is_cut_short
         self._count_unfinished(batch, index, known)
         return best
+
+    def _note_cancellation(self, index: int, end: RunStatus, known: Known) -> None:
+        if end.state == "cancelled" and None not in known.cancellations:
+            act = Act(end.cancelled_by or "somebody", end.cancelled_at or end.ended_at or self._unix_s)
+            known.cancellations.setdefault(index, act)
 
     def _count_unfinished(self, batch: Batch, index: int, known: Known) -> None:
         if index in known.cancellations or None in known.cancellations:
