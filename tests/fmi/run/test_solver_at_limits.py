@@ -10,7 +10,6 @@ from support.integrated import run, start_fixture, times  # noqa: F401
 
 from convoy.scenario.model import solvers
 
-
 INDICATORS = ["x[0] - 1", "x[0] > 1", "x[0] > 1 ? .5 : -.5", "fmax(x[0] - 1, 0)"]
 
 
