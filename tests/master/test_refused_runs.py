@@ -146,3 +146,23 @@ def test_a_closing_ends_for_a_run_that_then_waits_for_a_seat():  # bug 3220
     close_for(world, 5)
     world.finish()
     assert log.status().state == "finished"
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_a_run_under_way_that_hosts_refuse_blames_no_worker(is_closed):  # bug 5865
+    world, scenario = world_of(hosts=2), toys.ring(["ash", "birch"], 200)
+    log, hosts = world.submit(scenario, scouts=False), [world.hosts[f"birch-{n}"] for n in (1, 2)]
+    world.until(lambda: log.status().computed_step > 20)
+    for host in hosts:
+        host.refusal, host.closes = lambda *_, **__: "no", lambda *_: ("toy",) * is_closed
+        for worker in [each for each in host.workers if each.events]:
+            worker.events.ended(-9)
+    world.run(1)
+    for _ in range(1200):
+        world.run(0.05)
+        assert "was lost" not in " ".join((status := log.status()).notes)
+        assert not is_closed or (status.state == "stalled" and "birch has closed" in status.notes[0])
+    for host in hosts:
+        del host.refusal, host.closes
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario)

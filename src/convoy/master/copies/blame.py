@@ -60,6 +60,8 @@ class Blame:
         """The copy has begun a turn, or has given more of its group's rows again."""
         supervisor, slot = self._supervisor, copy.slot
         slot.history.refused_since_s = None
+        if slot.history.last_kind == "closed" and copy.role is Role.WORKING:  # it is open again
+            slot.history.trouble, slot.history.last_kind, slot.history.futile = None, "", 0
         self.note_progress(copy)
         match ACTIONS[copy.role, Event.REPEATED]:
             case Action.LIST:
@@ -95,6 +97,8 @@ class Blame:
             slot.history.suspicion.excused = True
         if mishap.kind in failure.HOSTS_LIMITS and copy.role is Role.WORKING:
             slot.history.crashed_by_step = mishap.step  # its earlier rows are lost too, and may hold a stop
+        if mishap.kind == "closed" and copy.role is Role.WORKING:
+            slot.history.trouble = failure.trouble(slot.marks, copy.host.name, mishap)
         match ACTIONS[copy.role, mishap.event]:
             case Action.DROP:
                 supervisor.drop(copy)

@@ -106,6 +106,11 @@ def crash_between_calls(marks: Marks, step: int) -> Failure:
 
 def trouble(marks: Marks, host: str, mishap: Mishap) -> str:
     """For a unit that could not do on this host what it has done before."""
+    if mishap.kind == "closed":
+        return (
+            f"{', '.join(marks.units)} cannot go on, as {marks.group.supplier} has closed a model, or a "
+            "variable that this run uses. It goes on once that is undone."
+        )
     if mishap.kind == "disk_full":
         sentence = f"{', '.join(marks.units)} could not be started on {host}, as its disk is full."
     elif mishap.kind == "withdrawn":
@@ -125,6 +130,11 @@ def trouble(marks: Marks, host: str, mishap: Mishap) -> str:
 
 
 def futility(marks: Marks, count: int, host: str, kind: str, reference: str) -> str:
+    if kind in ("declined", "closed"):
+        return (
+            f"{host} has refused {', '.join(marks.units)}, for want of a seat or memory, or by its policy. "
+            "Convoy keeps trying its supplier's hosts."
+        )
     sentence = (
         f"The worker of {', '.join(marks.units)} was lost {count} times with no progress, last on {host}."
     )
@@ -144,7 +154,8 @@ def stuck(copy: Copy | None) -> str | None:
 
 def not_repeated(marks: Marks, count: int, host: str, mishap: Mishap) -> str:
     """For a group whose second copies keep being lost."""
-    known = (mishap.unit >= 0 and mishap.kind not in _LIMITS) or mishap.kind in ("disk_full", "withdrawn")
+    is_hosts = mishap.kind in ("disk_full", "withdrawn", "closed")
+    known = (mishap.unit >= 0 and mishap.kind not in _LIMITS) or is_hosts
     reason = (
         trouble(marks, host, mishap) if known else futility(marks, count, host, mishap.kind, mishap.reference)
     )

@@ -28,7 +28,7 @@ WITHDRAWN = Mishap(Event.TROUBLE, "withdrawn")
 
 def of_message(copy: Copy, message: Failed | Lost | Declined) -> Mishap:
     if isinstance(message, Declined):
-        return Mishap(Event.DECLINED)
+        return Mishap(Event.DECLINED, "closed" if message.closed else "declined")
     if isinstance(message, Failed):
         event = Event.SUSPECT if message.restored else _from_step_0(copy, message.kind, message.step)
         where = message.unit, message.step, message.reference, message.digest
