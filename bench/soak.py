@@ -60,7 +60,6 @@ class Kind:
     warns_every: int = 0
     build: str = "C"
     is_branch: bool = False
-    bug: int = 0  # that is known to make it outgrow its steps
 
 
 KINDS = {
@@ -72,7 +71,7 @@ KINDS = {
     "licence": Kind(HEARTBEAT, SERVER),
     "warning": Kind(warns_every=1),
     "warning-by-turns": Kind(warns_every=2),
-    "warning-one-seat": Kind(supplier="defaults.seats = 1", warns_every=1, bug=5335),
+    "warning-one-seat": Kind(supplier="defaults.seats = 1", warns_every=1),
     "allocating": Kind(ARRAYS),
     "growing": Kind(HISTORY),
     "python": Kind(build="Python"),
@@ -208,9 +207,8 @@ def main() -> None:
         short, long = (measure(kind, options.steps * times, options.most_s) for times in (1, LONGER))
         costs = list(zip(COSTS, short, long, FLOORS, strict=True))
         grown = [cost for cost, one, ten, floor in costs if ten > SLACK * LONGER * max(one, floor)]
-        verdict = "; ".join(grown) + f" (bug {kind.bug})" * bool(grown and kind.bug)
-        print(f"| {name} |", *(f"{one:.1f}, {ten:.1f} |" for _, one, ten, _ in costs), verdict, "|")
-        failed += [name] * bool(grown and not kind.bug and not options.rows_only)
+        print(f"| {name} |", *(f"{one:.1f}, {ten:.1f} |" for _, one, ten, _ in costs), "; ".join(grown), "|")
+        failed += [name] * bool(grown and not options.rows_only)
     print("\nevery row is right")
     if failed:
         raise SystemExit(f"costs outgrow the steps of: {', '.join(failed)}")

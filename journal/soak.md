@@ -9,30 +9,31 @@ The rows come from a plain loop in the soak itself, and with the solver or a ban
 
 ## Each kind of model
 
-At 8c1ab05a, with 180,000 and then 1,800,000 steps. The five cores were shared, so times are rough. Every row and count of warnings was right.
+At 35c1f1d4, with 180,000 and then 1,800,000 steps. The five cores were shared, so times are rough. Every row and count of warnings was right.
 
 | Kind | s | CPU s | brokers' MB | hosts' MB | suppliers' files, MB | brokers' logs, MB | Outgrows the steps |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| pure | 1.6, 6.4 | 1.1, 3.8 | 206.8, 211.1 | 218.3, 240.5 | 0.8, 3.0 | 1.6, 11.3 | |
-| contained | 1.7, 9.1 | 3.1, 26.6 | 190.3, 189.2 | 215.5, 247.5 | 0.9, 9.0 | 1.6, 11.3 | |
-| open | 6.2, 42.0 | 2.3, 20.2 | 185.9, 218.8 | 223.5, 229.9 | 1.2, 1.2 | 2.4, 22.3 | |
-| exact-state | 6.3, 41.8 | 2.6, 22.3 | 207.8, 224.3 | 223.8, 231.3 | 1.2, 1.4 | 2.5, 22.4 | |
-| one-seat | 2.5, 9.2 | 1.4, 5.7 | 211.8, 210.8 | 216.4, 228.5 | 0.8, 2.5 | 2.7, 22.4 | |
-| licence | 8.0, 41.9 | 8.0, 55.6 | 210.3, 240.3 | 237.0, 243.3 | 1.3, 1.3 | 2.4, 22.0 | |
-| warning | 1.6, 7.5 | 1.7, 8.2 | 196.5, 188.8 | 216.3, 238.8 | 0.8, 3.8 | 1.6, 11.5 | |
-| warning-by-turns | 1.5, 6.2 | 1.1, 6.6 | 177.9, 214.2 | 214.6, 236.4 | 0.8, 3.4 | 1.6, 11.5 | |
-| warning-one-seat | 1.7, 6.7 | 1.5, 9.9 | 202.2, 269.4 | 215.3, 231.3 | 0.8, 2.5 | 4.3, 172.6 | brokers' logs, MB (bug 5335) |
-| allocating | 7.8, 78.2 | 26.7, 260.9 | 179.4, 191.2 | 231.1, 243.0 | 3.8, 4.2 | 1.6, 11.5 | |
-| growing | 1.7, 6.1 | 1.0, 6.7 | 194.3, 203.7 | 218.4, 713.7 | 0.8, 379.4 | 1.6, 11.3 | |
-| python | 6.7, 41.1 | 6.4, 53.3 | 209.1, 275.4 | 249.3, 259.6 | 8.6, 8.6 | 9.8, 107.5 | |
-| solver | 1.4, 6.3 | 1.2, 7.1 | 192.2, 216.8 | 222.0, 250.9 | 0.8, 3.8 | 5.8, 54.5 | |
-| checks | 1.6, 7.0 | 1.2, 4.4 | 213.2, 223.3 | 220.5, 240.2 | 0.8, 3.4 | 1.6, 11.3 | |
-| delayed-loop | 2.2, 107.3 | 2.0, 285.5 | 208.7, 198.7 | 224.0, 243.4 | 0.8, 4.2 | 2.2, 15.1 | s; CPU s |
-| scouts | 2.3, 131.0 | 2.4, 34.0 | 192.8, 211.6 | 230.3, 256.8 | 0.8, 4.2 | 1.6, 12.7 | s |
-| coupling | 14.9, 136.6 | 6.9, 54.6 | 192.8, 211.2 | 222.0, 234.9 | 0.8, 3.4 | 12.5, 120.0 | |
-| branch | 1.8, 4.4 | 0.8, 2.4 | 233.1, 268.9 | 226.7, 253.7 | 2.3, 2.9 | 3.3, 27.9 | |
+| pure | 1.7, 6.7 | 1.1, 4.1 | 205.3, 204.6 | 217.0, 239.6 | 0.8, 3.4 | 1.6, 11.3 | |
+| contained | 3.3, 9.1 | 3.8, 26.1 | 203.4, 191.1 | 222.4, 249.4 | 0.9, 9.1 | 1.6, 11.3 | |
+| open | 6.1, 41.0 | 2.2, 16.0 | 198.9, 217.0 | 224.0, 227.9 | 1.2, 1.2 | 2.4, 22.2 | |
+| exact-state | 6.1, 41.1 | 2.3, 19.1 | 205.2, 242.7 | 223.5, 231.9 | 1.2, 1.3 | 2.4, 22.3 | |
+| one-seat | 2.5, 9.0 | 1.7, 5.3 | 213.6, 210.6 | 217.2, 227.8 | 0.8, 2.1 | 2.7, 22.4 | |
+| licence | 8.1, 118.0 | 7.7, 103.2 | 209.9, 220.5 | 236.3, 246.8 | 1.3, 1.3 | 2.5, 22.4 | |
+| warning | 1.9, 9.3 | 1.5, 9.4 | 178.3, 217.4 | 215.5, 237.4 | 0.8, 3.4 | 1.6, 11.5 | |
+| warning-by-turns | 2.0, 6.2 | 1.6, 6.7 | 205.0, 215.7 | 216.6, 237.5 | 0.8, 4.1 | 1.6, 11.5 | |
+| warning-one-seat | 2.2, 6.7 | 1.9, 9.4 | 199.5, 228.6 | 216.3, 231.7 | 0.8, 2.5 | 2.7, 22.6 | |
+| allocating | 13.4, 94.0 | 27.9, 259.5 | 205.3, 192.0 | 231.3, 242.5 | 4.2, 4.2 | 1.7, 11.7 | |
+| growing | 1.2, 6.5 | 0.9, 6.7 | 181.3, 223.1 | 217.4, 678.3 | 0.8, 435.6 | 1.6, 11.3 | |
+| python | 9.4, 49.4 | 7.0, 59.4 | 205.1, 250.9 | 244.5, 259.2 | 8.6, 8.6 | 9.8, 108.5 | |
+| solver | 2.5, 7.5 | 1.5, 7.7 | 208.0, 246.3 | 222.2, 248.5 | 0.8, 2.7 | 5.8, 54.5 | |
+| checks | 2.1, 7.7 | 1.3, 4.6 | 210.4, 223.9 | 224.0, 240.2 | 0.8, 3.0 | 1.6, 11.3 | |
+| delayed-loop | 2.5, 115.4 | 2.1, 211.3 | 203.4, 202.5 | 223.4, 239.4 | 0.8, 3.8 | 2.2, 15.5 | s; CPU s |
+| scouts | 2.6, 136.9 | 2.8, 35.2 | 212.0, 213.8 | 228.8, 251.7 | 0.8, 3.8 | 1.6, 12.8 | s |
+| coupling | 15.8, 126.1 | 6.4, 50.0 | 194.6, 212.4 | 223.7, 235.3 | 0.8, 3.4 | 12.5, 120.0 | |
+| branch | 2.6, 5.1 | 1.6, 2.9 | 264.0, 269.9 | 225.0, 252.0 | 1.1, 2.7 | 3.3, 27.9 | |
 
-Memory is flat, but for `growing`, whose model keeps 64 bytes a step. Two kinds fail the soak:
+Memory is flat, but for `growing`, whose model keeps 64 bytes a step. Before the fix of bug 5335, `warning-one-seat` stored 4.3 and then 172.6 MB.
+`licence` took 42 s in two earlier runs. Two kinds fail the soak:
 
 - **`delayed-loop`** slows steadily, from 130,000 steps a second to under 20,000, while its CPU a step rises. The blocks that go round the loop probably split and never join again. At 60 ms its pace was steady for 580,000 steps.
 - **`scouts`** mostly falls from 90,000 steps a second to 10,000, between steps 200,000 and 550,000, with idle cores. Its rounds then stand for a second at a time, probably until the real units are fed.
