@@ -18,4 +18,6 @@
 
 The same holds for a limit that a model sets on its own process. A probe that meets such an error blames the FMU's file.
 
+One fixed limit on all hosts, whose error would be an answer, was weighed too. A low one changes the rows of models that leak and finish today. At systemd's 524,288 it turns a stall that names its cause into rows that nobody is warned of.
+
 **Tests.** `test_the_watch_changes_nothing_on_a_sound_host` and `test_a_run_waits_for_a_higher_limit_on_open_files_and_says_so`. `test_so_is_the_end_of_the_descriptors_that_a_model_leaks` is expected to fail.

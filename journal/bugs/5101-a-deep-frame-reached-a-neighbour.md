@@ -10,4 +10,6 @@
 
 **Cost.** Addresses only. In a runner, the upper bits of a stack's address have changed. A frame of over 16 GiB can still cross the reserve.
 
+No larger reserve ends that: a thousand units with 128 GiB each would take all of a process's addresses. `test_nor_within_that_of_a_frame_of_a_terabyte` is expected to fail.
+
 **Test.** `test_nothing_lies_within_a_frames_reach_below_a_stack` and `test_nor_in_a_runner`.

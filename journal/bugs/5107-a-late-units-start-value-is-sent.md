@@ -8,6 +8,8 @@
 
 **Fix.** None yet, and none was built. The host cannot decide by its policy, or an edit of that would change a run's rows. Dropping all such values would break loops that need a published one to start. So the plan has to carry the published ones, with a new edition for reruns of older plans, and `Care` has to say which rule holds.
 
+With the published values in the plan, a run's rows would follow its supplier's `values`, and `convoy reference`, which sees them all, would give others. Feeding only the values that a scenario sets has no such flaw, but changes how every late unit starts. Refusing the run would stop nearly all of them, as `values` lists nothing by default.
+
 **Cost.** Open.
 
 **Test.** `test_the_reading_of_a_late_unit_holds_no_private_start_value`, which is expected to fail.

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from support.lab import GAIN, U, Y
-from support.waiting import audit_entries, has_ended
+from support.waiting import audit_entries, until
 
 
 def up_with_a_small_disk(lab, megabytes, more=""):
@@ -54,7 +54,9 @@ def test_images_that_do_not_fit_end_no_open_model(lab):
     lab.fmu("open", [U, Y], new="fclose(tmpfile());", step="usleep(5000);")
     up_with_a_small_disk(lab, 80, "cores = 8\nrecovery_target_s = 1")
     run = lab.submit(
-        lab.scenario("run", {"a": ("pack", "parameters.gain = 150"), "b": "open"}, step=1, stop=4000)
+        lab.scenario("run", {"a": ("pack", "parameters.gain = 150"), "b": "open"}, step=1, stop=10**6)
     )
-    lab.wait(run, lambda status: has_ended(status) or audit_entries(lab.dir, "failed"))
+    until(lambda: "a snapshot could not be taken" in (lab.dir / "nodes/s-1/log.txt").read_text())  # bug 5339
+    step = lab.wait(run, lambda status: status["saved_step"])["saved_step"]
+    lab.wait(run, lambda status: (status["saved_step"] or 0) > step + 50)
     assert not [each["detail"] for each in audit_entries(lab.dir, "failed")]

@@ -13,8 +13,8 @@ from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
 
 TOP = """#include <pthread.h>
-#include <semaphore.h>
 #include <sys/time.h>
+#include <sys/timerfd.h>
 #include <time.h>
 static struct timespec now; static struct timeval of_day;
 static void *idle(void *unused) { return 0; }"""
@@ -47,11 +47,11 @@ def test_an_open_models_seed_from_the_date_is_found(tmp_path, seed):
         f"R[2] = time(0) > {NOW - 600} && time(0) < {NOW + 86400};",
         f"if (time(0) < {NOW - 600}) return 3;",
         # On an earlier date, the deadline has passed for the kernel.
-        """sem_t never; sem_init(&never, 0, 0); clock_gettime(CLOCK_REALTIME, &now);
-        long before = now.tv_sec++; if (!R[2]) sem_timedwait(&never, &now);
-        clock_gettime(CLOCK_REALTIME, &now); if (!R[2]) R[2] = now.tv_sec > before ? 1 : 2;""",
+        """int fd = timerfd_create(CLOCK_REALTIME, 0); struct itimerspec due = {.it_value = {time(0) + 3600}};
+        timerfd_settime(fd, TFD_TIMER_ABSTIME, &due, 0), timerfd_gettime(fd, &due), close(fd);
+        R[2] = due.it_value.tv_sec > 0;""",
     ],
-    ids=["licence with a fallback", "licence", "timed wait"],
+    ids=["licence with a fallback", "licence", "deadline"],
 )
 def test_a_model_that_only_needs_the_true_date_is_left_alone(tmp_path, step):
     found = probe(model_of(tmp_path, new=OPEN, step=step))

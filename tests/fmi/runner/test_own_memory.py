@@ -313,6 +313,11 @@ def test_nothing_lies_within_a_frames_reach_below_a_stack(tmp_path, limit_bytes)
     assert int(in_new_process(print_least_reserve, str(tmp_path), limit_bytes)) >= 16 << 30
 
 
+@pytest.mark.xfail(reason="bug 5101: the reserve ends, and a frame's size has no bound")
+def test_nor_within_that_of_a_frame_of_a_terabyte(tmp_path):
+    assert int(in_new_process(print_least_reserve, str(tmp_path), 0)) >= 1 << 40
+
+
 def test_nor_in_a_runner(contained, tmp_path):
     built = sharing(tmp_path, step=WHERE)
     group = contained(*(unit(built, f"u{n}") for n in range(3)))

@@ -169,8 +169,9 @@ void addresses_note_own(long number, const long argument[], long result) {
     int models_errno = errno;
     sigset_t all, before;
     sigfillset(&all), pthread_sigmask(SIG_SETMASK, &all, &before); /* a handler's call would wait for `lock` */
-    struct pollfd socket = {argument[0]}; /* unlike SO_ERROR, this leaves the error for the model */
-    bool is_refused = result == -EINPROGRESS && OWN_CALL(SYS_ppoll, &socket, 1, &(struct timespec){0}) > 0 && socket.revents & POLLERR;
+    struct pollfd socket = {argument[0], POLLOUT}; /* unlike SO_ERROR, this leaves the error for the model */
+    struct timespec patience = {.tv_nsec = 50000000}; /* on a loopback interface, the answer has nearly always come */
+    bool is_refused = result == -EINPROGRESS && OWN_CALL(SYS_ppoll, &socket, 1, &patience) > 0 && socket.revents & POLLERR;
     is_refused |= result == -ECONNREFUSED || result == -ENETUNREACH || result == -EHOSTUNREACH || result == -EADDRNOTAVAIL ||
                   result == -ENOENT || result == -EACCES;
     struct seccomp_data call = {number, ARCHITECTURE};
