@@ -319,14 +319,15 @@ def test_only_the_order_of_steps_decides_the_clock(monkeypatch, seed):  # bugs 5
     assert "gave other rows" not in " ".join(night.log.status().notes)
 
 
-def test_a_run_that_is_cancelled_short_of_an_opening_has_its_rows_on_the_runs_clock(monkeypatch):
-    night = Night(monkeypatch, opens, CHAIN, wrong_step=1)
+@pytest.mark.parametrize("seats", [None, 1])
+def test_a_run_that_is_cancelled_short_of_an_opening_saves_no_row_in_doubt(monkeypatch, seats):  # bug 5900
+    night = Night(monkeypatch, opens, CHAIN, wrong_step=WRONG_EARLY, seats=seats)
     night.slow_down(monkeypatch, "u0")
     night.world.until(lambda: night.log.status().computed_step >= 200)
     assert "turns open at step 620" in night.log.status().notes[0]
     night.world.masters.cancel(night.log.job.id, night.world.now_s)
     state, rows = night.end()
-    assert (state, rows) == ("cancelled", toys.lockstep(CHAIN)[: max(len(rows), 200)])
+    assert state == "cancelled" and len(rows) <= WRONG_EARLY
 
 
 @pytest.mark.parametrize("shape", [RING, CHAIN], ids=["loop", "chain"])

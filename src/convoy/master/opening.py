@@ -21,13 +21,14 @@ class Opening:
     """A run's state until it steps."""
 
     def __init__(
-        self, job: Job, exact: ExactRun, roster: Roster, around: Surroundings, under_way: bool
-    ) -> None:
-        """A run that is `under_way` has its row 0, and needs only places."""
+        self, job: Job, exact: ExactRun, roster: Roster, around: Surroundings, under_way: bool,
+        slots: list[Slot] | None = None,
+    ) -> None:  # fmt: skip
+        """A run that is `under_way` has its row 0, and needs only places, perhaps just for some `slots`."""
         self._under_way = under_way
         self._roster = roster
-        self._slots = roster.slots
-        self._reserving = Reserving(job, roster, around, under_way)
+        self._slots = slots or roster.slots
+        self._reserving = Reserving(job, roster, self._slots, around, under_way)
         self._starter = Starter(job, exact, roster, around)
         self._recorded: list[Place | None] = [None] * len(roster.slots)
         self._stalled = False  # as of the last tick

@@ -24,6 +24,7 @@ from convoy.master.forecast import Forecast
 from convoy.master.leadership import Leadership
 from convoy.master.lockstep import Lockstep
 from convoy.master.opening import Opening
+from convoy.master.patience import Patience
 from convoy.master.report import Report
 from convoy.master.reviews import Reviews
 from convoy.master.runlog import (
@@ -61,7 +62,6 @@ from convoy.wire.messages.stepping import (
 
 _IDLE_S = 8.0  # a run that has saved nothing for so long, and lacks a host, is in no passing recovery
 _SEATS_KEPT_S = {False: seat_times.STALLED_AT_START_S, True: seat_times.STALLED_S}  # by whether it has begun
-_CANCELLED_STALL_S = 60.0  # for so long, a cancelled run waits for a host that could confirm its drafts
 _DISAGREED = "a scout once disagreed with its real unit, so the loop was rebuilt and goes on without"
 
 
@@ -122,7 +122,7 @@ class Run:
         self._end_index: int | None = None
         self._has_early_blocks = False  # see `Feeder.puts_aside`
         self._is_cancelled = False  # and waits only for the second computation of its drafts
-        self._unstalled_s = around.clock.now_s  # when it last lacked no host
+        self._patience = Patience(self.exact, around)
         self.reviews = Reviews(slots, job.batch_runs, around)
         self._in_nobodys_way_s = around.clock.now_s  # when it last was not stalled on awaited seats
         self.speaker: str | None = None  # the host whose earlier message it is taking just now
@@ -191,6 +191,7 @@ class Run:
 
     def _record_pause(self) -> None:
         if not self.opening:
+            self._supervisor.note_change()  # for the latest votes
             self._write_places()
         if (record := self._record).paused_at is None:
             record.paused_at = self._around.clock.unix_s
@@ -263,8 +264,8 @@ class Run:
         if self.opening:
             self.opening.tick()
             self._follow(self.opening)
-            if self.has_begun and self.opening and self._is_hopeless(self.opening.lacking()):
-                self.end("cancelled")
+            if self.has_begun and self.opening:
+                self._review_patience(self.opening.lacking())
             return
         reviews = self.reviews.begin_tick(self._supervisor, self.is_lent)
         if reviews or not self.is_lent:
@@ -301,9 +302,11 @@ class Run:
         if reviews:
             self._supervisor.tick()
         lacking = self._supervisor.lacking()
-        if self._is_hopeless(lacking):
-            self.exact.halt(max(min(slot.marks.agreed for slot in lacking), self._saver.written_step))
-        self._paused = any(not self._around.hosts.reachable(slot.marks.group.supplier) for slot in lacking)
+        self._review_patience(lacking)
+        is_paused = any(not self._around.hosts.reachable(slot.marks.group.supplier) for slot in lacking)
+        if is_paused and not self._paused:
+            self._supervisor.note_change()  # a new master could not ask for that supplier's votes again
+        self._paused = is_paused
         if not lacking:
             self._forecast.tick(self.reviews.gap_s)
         if self._has_early_blocks:
@@ -328,12 +331,18 @@ class Run:
         except Inconsistent as error:
             self._rewind(error)
 
-    def _is_hopeless(self, lacking: list[Slot]) -> bool:
-        """Call it at each tick. True if the run is cancelled, and has waited long enough for these."""
-        now_s = self._around.clock.now_s
-        if not lacking:
-            self._unstalled_s = now_s
-        return self._is_cancelled and now_s - self._unstalled_s >= _CANCELLED_STALL_S
+    def _review_patience(self, lacking: list[Slot]) -> None:
+        if not (self._patience.is_over(lacking) and self._is_cancelled):
+            return
+        self._patience.give_up(lacking, self._saver.written_step)
+        if self.opening:
+            self._place_those_owed()
+
+    def _place_those_owed(self) -> None:
+        """A cancelled run needs no place for a group whose rows are all confirmed."""
+        self.roster.release_all()
+        owed = [slot for slot in self.roster.slots if slot.marks.agreed < self.exact.end_step]
+        self.opening = Opening(self.job, self.exact, self.roster, self._around, True, owed) if owed else None
 
     def _follow(self, opening: Opening) -> None:
         if isinstance(opening.outcome, Failure):
@@ -594,7 +603,10 @@ class Run:
             return
         if not has_reviewed:
             self._seconds.review_lone_hosts()
-        is_held = not self._is_cancelled and self._openings.holds_rows()
+        is_held = self._openings.holds_rows()
+        if is_held and self._is_cancelled:
+            self.end("cancelled")
+            return
         self._write_places()
         if self._paused and not self._is_cancelled:
             return
@@ -621,17 +633,19 @@ class Run:
                 self.end(outcome, note=comparison.sentence)
 
     def cancel(self) -> None:
-        """A run that could not save its rows as it went first has them confirmed."""
+        """A run with a group that is alone could not save its rows, so it first has them confirmed."""
         self._catch_up()
         if self._is_cancelled or self._end_index is not None:
             return
         if not self.opening:
             self._write_places()
-            if self._record.saves_only_drafts:
+            if self._record.confirms_if_cancelled:
                 self._saver.write_drafts()
-        if self._record.saves_only_drafts and self._saver.logged_step > self._saver.written_step:
+        if self._record.confirms_if_cancelled and self._saver.logged_step > self._saver.written_step:
             self._is_cancelled = self._report.is_cancelled = True
             self.exact.halt(self._saver.logged_step)
+            if self.opening:
+                self._place_those_owed()
         else:
             self.end("cancelled")
 

@@ -165,9 +165,9 @@ class PlacesRecord(Struct):
     ] = {}  # by group: its rows up to here were first given on a clock that it lost
 
     @property
-    def saves_only_drafts(self) -> bool:
-        """Whether all the run's work may lie in those, so that a cancellation must first confirm them."""
-        return bool(self.lone_groups or self.held_step)
+    def confirms_if_cancelled(self) -> bool:
+        """All its work may lie in drafts. But held ones may be on a clock that a unit would have lost."""
+        return bool(self.lone_groups) and not self.held_step
 
     def withholds_after(self, saved_step: int) -> int | None:
         return (

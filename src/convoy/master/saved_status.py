@@ -25,7 +25,7 @@ def fill_from_log(status: RunStatus, log: RunLog, saved_step: int, unix_s: float
 
 def has_drafts_to_confirm(log: RunLog) -> bool:
     """Whether a run that is cancelled needs its copies before it can end. Raises Unreadable."""
-    if not saved_places(log).saves_only_drafts:
+    if not saved_places(log).confirms_if_cancelled:
         return False
     rows = StoredRows(log)
     return rows.found_step > rows.saved_step

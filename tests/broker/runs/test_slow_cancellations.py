@@ -33,7 +33,7 @@ def cluster(request, monkeypatch):
     for name in "ash-1", "ash-2":
         cluster.start_host(name, toys.interface("ash"), defaults=Policy(seats=seats))
     for supplier in "birch", "cedar":
-        cluster.start_host(f"{supplier}-1", toys.interface(supplier))
+        cluster.start_host(f"{supplier}-1", toys.interface(supplier), defaults=Policy(seats=4))
     monkeypatch.setattr(
         Host, "reaches_out", property(lambda host: not seats and host.config.supplier == "ash")
     )
@@ -76,11 +76,17 @@ def test_no_pause_or_takeover_drops_its_steps(cluster, is_paused, fault):  # bug
     assert_has_its_rows(cluster, run)
 
 
-def test_nor_does_a_stall_for_another_supplier(cluster):
+@pytest.mark.parametrize("is_paused", [False, True])
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_nor_does_another_suppliers_absence(cluster, fails_over, is_paused):  # bug 5901
     run = far_along(cluster)
+    if is_paused:
+        pause(cluster, run)
     cluster.hosts["birch-1"].kill()
-    cluster.until(lambda: status(cluster, run).state == "stalled")
     cluster.run(100)
+    if fails_over:
+        cluster[status(cluster, run).master].kill()
+        cluster.run(10)
     cluster.demand(rq.Cancel(run))
     del cluster.hosts["birch-1"]
     assert_has_its_rows(cluster, run)

@@ -458,7 +458,8 @@ class CopySupervisor:
         """Rebuild every group in the place that it has just been granted, unless all its rows are here."""
         self._changed = True
         for slot in self._roster.slots:
-            assert slot.working
+            if not slot.working:  # its run is cancelled, and needs no more of it
+                continue
             if slot.marks.real >= self._exact.end_step and not self._needs_copy(slot):
                 self._roster.release(slot.working)
                 continue

@@ -12,7 +12,7 @@ from convoy.master.placement.admission import Rank
 from convoy.master.placement.hosts import Hosts
 from convoy.master.placement.needs import of_model
 from convoy.master.placement.seat_queue import Held, SeatQueue, Wish
-from convoy.scenario.model.plan import UnitSpec
+from convoy.scenario.model.plan import Group, UnitSpec
 from convoy.shares import Owner, RecentUse
 from convoy.wire.formats.records import Job
 from convoy.wire.messages import seat_times
@@ -45,11 +45,11 @@ class SeatOwners:
         self._untold: set[str] = set()  # the runs that were too far back in line to be in that
         self._has_news = False
 
-    def _needs(self, job: Job) -> RunSeats:
+    def _needs(self, job: Job, groups: Iterable[Group]) -> RunSeats:
         """With all that it owns, as a host that has started again does not say at once what it limits."""
         owned = self.record.get(job.id)
         counts = {supplier: dict(each) for supplier, each in owned.counts.items()} if owned else {}
-        units = ((group.supplier, unit.model) for group in job.plan.groups for unit in group.spec.units)
+        units = ((group.supplier, unit.model) for group in groups for unit in group.spec.units)
         for (supplier, model), count in Counter(each for each in units if self._hosts.rations(*each)).items():
             counts.setdefault(supplier, {})[model] = count
         return RunSeats(job.customer, counts, job.submitted_by)
@@ -72,16 +72,16 @@ class SeatOwners:
         else:
             self._wants.pop(run, None)
 
-    def ask(self, job: Job, rank: Rank, is_under_way: bool) -> bool:
-        """Whether a run that has no places may ask for them. It stays in line until it has them."""
+    def ask(self, job: Job, groups: list[Group], rank: Rank, is_under_way: bool) -> bool:
+        """Whether a run that has no places may ask for these groups'. It stays in line until it has them."""
         if job.id in self._given_back:
             return False
-        seats, owned = self._needs(job), self.record.get(job.id)
+        seats, owned = self._needs(job, groups), self.record.get(job.id)
         if not seats.counts or (owned and (is_under_way or owned != seats)):
             self.hold(job)
             return True
         quotas: dict[str, dict[str, Quota]] = {supplier: {} for supplier in seats.counts}
-        for group in job.plan.groups:
+        for group in groups:
             for unit in (u for u in group.spec.units if u.model in seats.counts.get(group.supplier, ())):
                 quota, of_model = self._quota(group.supplier, unit), quotas[group.supplier]
                 of_model[unit.model] = max(quota, of_model.get(unit.model, quota), key=_room)
@@ -91,7 +91,7 @@ class SeatOwners:
 
     def hold(self, job: Job) -> None:
         """For a run that has its places. It owns what they take, even under a limit that came later."""
-        seats = self._needs(job)
+        seats = self._needs(job, job.plan.groups)
         is_recorded = not seats.counts or seats == self.record.get(job.id)
         self._want(job.id, None if is_recorded else Want(job.id, (0, 0.0, ""), seats, None))
 

@@ -34,16 +34,18 @@ def _waits_its_turn(slot: Slot) -> bool:
 class Reserving:
     """Asks the hosts for a place for each group, until all are granted at once."""
 
-    def __init__(self, job: Job, roster: Roster, around: Surroundings, under_way: bool) -> None:
+    def __init__(
+        self, job: Job, roster: Roster, slots: list[Slot], around: Surroundings, under_way: bool
+    ) -> None:
         self._job = job
         self._under_way = under_way
         self._roster = roster
-        self._slots = roster.slots
+        self._slots = slots
         self._around = around
-        self._untried = set() if under_way else set(roster.slots)  # these may go where they were dealt
+        self._untried = set() if under_way else set(slots)  # these may go where they were dealt
         self.phase: Literal["waiting", "reserving", "placed"] = "waiting"
         self.wants_admission = False  # only its broker's room holds it back
-        self.pending = set(roster.slots)
+        self.pending = set(slots)
         self.refusal: Failure | None = None  # once all of a supplier's hosts have long refused a new run
         self.refused: set[Slot] = set()  # until a host takes their request, or the refusal lapses
         self._reasons: dict[Slot, str] = {}  # for some of those, in a sentence
@@ -52,7 +54,7 @@ class Reserving:
         self._retry_s = self._asked_s = 0.0
         self._seatless: set[Slot] = set()  # the last host to answer for each had none of its own seats free
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
-        self._declined: dict[Slot, dict[Host, tuple[Offer, Declined]]] = {slot: {} for slot in roster.slots}
+        self._declined: dict[Slot, dict[Host, tuple[Offer, Declined]]] = {slot: {} for slot in slots}
 
     def homeless(self) -> list[Slot]:
         return list(filter(self.is_homeless, self._slots))
@@ -128,7 +130,8 @@ class Reserving:
                 self._around.seats.give_back(self._job.id)
                 self._around.seats.end_rest(self._job.id)  # a host's return will show that its stall is over
             else:
-                self.wants_admission = self._around.seats.ask(self._job, self._roster.rank, self._under_way)
+                seats, groups = self._around.seats, [slot.marks.group for slot in self._slots]
+                self.wants_admission = seats.ask(self._job, groups, self._roster.rank, self._under_way)
             if self.wants_admission and self._under_way:
                 self.reserve()  # it was admitted long ago
         elif self.phase == "reserving":
