@@ -31,6 +31,7 @@ Nothing changes for a seconded platform, so two kinds of sound host never check 
 - A run of a new FMU waits for a second host's probe.
 - Two sound hosts that give different rows, as when a model picks its code by a CPU feature that no platform names, now fail that model's runs, as they would if the difference came later.
   The owner takes the model off one of them, or adds a second of either kind. A run that names an outvoted platform waits, and says why.
+- If an update changes only the probe's rows, and the model has two hosts, new runs wait while the second drains ([5921](bugs/5921-new-runs-wait-for-the-last-old-host.md)).
 - One small entry in the directory for each build and platform.
 
 ## What is left

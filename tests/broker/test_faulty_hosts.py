@@ -119,6 +119,24 @@ def test_a_host_that_starts_to_probe_during_a_run_checks_it_before_it_finishes()
     assert status.state == "failed" and "may be wrong" in status.error
 
 
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_while_the_last_old_host_drains_new_runs_wait_for_its_update(is_stopped):  # bug 5921
+    """Nothing tells the updated host from one that has begun to err."""
+    start_sound_hosts(cluster := Cluster(), platform=RIGHT)
+    updated, old = cluster.hosts["cedar-2"], cluster.hosts["cedar-3"]
+    updated.interface, old.agent.draining = replace(old.interface, platform=WRONG), True
+    updated.agent.offer()
+    cluster.run(5)
+    runs = cluster.submit([SCENARIO])
+    cluster.run(30)
+    assert "the probe on cedar-3 gave other outputs" in cluster.status(runs)[0].notes[0]
+    old.kill()
+    if not is_stopped:
+        old.interface = updated.interface
+        old.start()
+    assert cluster.finish(runs)[0].state == "finished"
+
+
 def start_probing(cluster, name, seconds):
     """A sound host that offers the model only after so long."""
 

@@ -65,6 +65,6 @@ def reason_to_wait(group: Group, hosts: Hosts) -> str | None:
     if rivals and (outvoted(group, hosts) or not hosts.has_heard_all_of(group)):
         return (
             f"the probe on {listed(rivals)} gave other outputs than the one host with this run's platform."
-            " It waits for a majority, and then takes that platform, unless it names its own."
+            " It waits until a second host has that platform, it can take the majority's, or no host differs."
         )
     return None
