@@ -15,6 +15,7 @@ from convoy.master.scouts.scouting import Scouting
 
 _BATCH_STEPS = 1024  # a group in no loop is fed once so many rows wait for it, or else at the next flush
 _THRIFTY_TICKS = 5  # where CPU is short, flushes are at least so far apart
+_JOINED_SHARE = 16  # a loop's block waits for an answer if it is so many times smaller than what is under way
 _FLUSHED_GROUPS = 32  # for each tick between two flushes
 
 
@@ -95,7 +96,10 @@ class Dataflow:
     def _feed(self, marks: Marks) -> None:
         copy, limit = self._slots[marks.index].working, marks.limit()
         if copy is not None and copy.stream.sent < limit and not self.is_rationed(marks):
-            self._feeder.feed(copy, min(limit, self._feeder.ceiling))
+            stream, limit = copy.stream, min(limit, self._feeder.ceiling)
+            # Blocks that go round a long delay get split, and nothing else would join them again.
+            if not marks.inner or _JOINED_SHARE * (limit - stream.sent) >= stream.sent - stream.done:
+                self._feeder.feed(copy, limit)
         self._check(marks)
 
     def _check(self, marks: Marks) -> None:

@@ -5,6 +5,8 @@
 #include "../../wire/native/blocks.h"
 #include "../../wire/native/rows.h"
 
+enum { JOINED_SHARE = 16 }; /* as in ../dataflow.py */
+
 typedef struct Member Member;
 typedef struct {
     const Member *producer;
@@ -94,7 +96,7 @@ static bool feed(Circuit *circuit, Member *member, const Board *board) {
     long long limit = member->limit, first = member->sent + 1;
     for (const Source *source = member->sources; source < member->sources + member->source_count && limit >= first; source++)
         limit = Py_MIN(limit, schedule_last_fed_step(&source->schedule, source->producer->done.step));
-    if (limit < first) return true;
+    if (limit < first || JOINED_SHARE * (limit - member->sent) < member->sent - member->done.step) return true;
     Size count = limit - member->sent, cells = member->wiring->cells;
     if (limit - member->done.step > member->window || !can_tap(member->wiring, first, count)) return fall_due(circuit, board);
     PyObject *rows = PyBytes_FromStringAndSize(NULL, count * cells * sizeof(Cell));
@@ -149,6 +151,7 @@ static int take(PyObject *outputs, PyObject *host, double now_s, const Board *bo
     }
     for (int i = 0; i < member->reader_count; i++)
         if (!feed(circuit, member->readers[i], board)) return -1;
+    if (!feed(circuit, member, board)) return -1;
     return member->done.step < circuit->last_step || fall_due(circuit, board) ? 1 : -1;
 }
 
