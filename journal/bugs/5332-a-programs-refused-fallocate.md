@@ -10,6 +10,6 @@
 
 **Not taken.** Making the call for the program would see quotas too. But closing the file would drop the model's own POSIX locks on it. Keeping copies off one disk helps only if the other has room.
 
-**Cost.** Each such call waits for the watching thread, where a signal with no `SA_RESTART` can interrupt it. Quotas, 32-bit programs and unconfined models are still not seen.
+**Cost.** Such a call waits for the watching thread, where [a timer can interrupt it](5915-a-timer-interrupted-fallocate.md). Quotas, 32-bit programs and unconfined models are still not seen.
 
 **Test.** `test_no_row_follows_a_programs_refused_request_for_disk`.

@@ -5,7 +5,7 @@ import time
 import pytest
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from msgspec.structs import replace
-from support.lab import GAIN, Lab, Y
+from support.lab import GAIN, Lab, Y, var
 
 from convoy.fmi.package.model import Access
 from convoy.fmi.probe import clocks
@@ -19,6 +19,7 @@ TOP = """#include <pthread.h>
 static struct timespec now; static struct timeval of_day;
 static void *idle(void *unused) { return 0; }"""
 OPEN = "pthread_t thread; pthread_create(&thread, 0, idle, 0); pthread_join(thread, 0);"
+CPU_TIME = "clock_gettime(CLOCK_MONOTONIC, &now), R[4] = now.tv_nsec;"
 NOW = int(time.time())
 
 
@@ -80,6 +81,22 @@ def test_a_timeout_that_only_a_longer_step_trips_is_found(tmp_path):
 def test_a_date_is_no_timeout(tmp_path, snippets):
     found = probe(model_of(tmp_path, **snippets))
     assert not (found.images_problem or found.needs_clock_choice or found.follows_date)
+
+
+@pytest.mark.parametrize(
+    ("new", "step", "clocked"),
+    [
+        (OPEN, f"R[2]++, R[4] = fmin(time(0) / 86400 - {NOW // 86400}, 0);", ("z",)),
+        ("R[5] = time(0);", "R[2]++, R[4] = time(0) - R[5] > 3600;", ("z",)),
+        ("R[5] = time(0);", f"R[2] = time(0) - R[5] > 3600; {CPU_TIME}", ("y",)),
+        ("", f"R[2]++; {CPU_TIME}", ()),
+    ],
+    ids=["date", "timer", "timeout beside a CPU time", "CPU time"],
+)
+def test_it_names_the_outputs_that_follow_the_clock(tmp_path, new, step, clocked):  # bugs 5912 and 5914
+    fmu = Lab(tmp_path).fmu("m", [Y, var("z", 4, "output")], top=TOP, link=["-pthread"], new=new, step=step)
+    found = probe(unpack(fmu, tmp_path / "m"))
+    assert (found.clocked, found.follows_date or found.needs_clock_choice) == (clocked, bool(clocked))
 
 
 @pytest.mark.xfail(reason="bug 661, bug 5059: a probe has only the default parameters")

@@ -5,7 +5,7 @@ import time
 import pytest
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from support import snippets
-from support.lab import Y
+from support.lab import Y, var
 
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
@@ -37,15 +37,15 @@ def test_a_seed_from_the_clock_needs_no_choice(tmp_path, seed):
 
 
 def test_an_open_model_that_follows_the_date_is_refused_until_its_owner_says_so(lab):  # bug 661
-    for name in "unsaid", "said":
+    for name in "unsaid", "said", "hidden":
         lab.fmu(
             name,
-            [Y],
+            [Y, var("z", 4, "output")],
             top="#include <time.h>",
             step=f"R[2] = fmin(time(0) / 86400 - {int(time.time()) // 86400}, 0);",
         )
-    lab.up(more='defaults.images = false\npolicy.said.clock = "host"')
-    assert lab.run({"a": "said"})["a.y"][-1] == 0
+    lab.up(more='defaults.images = false\npolicy.said.clock = "host"\npolicy.hidden.outputs = ["z"]')
+    assert lab.run({"a": "said", "b": "hidden"})["a.y"][-1] == 0
     assert lab.convoy("submit", lab.scenario("other", {"a": "unsaid"})).returncode
     (config,) = lab.dir.glob("nodes/s-*/host.toml")
     assert (

@@ -3,7 +3,7 @@
  * In a probe it also notes the two ways in which an instance could meet another despite its namespaces.
  * It judges no note: sandbox/calls.py does.
  *
- * A signal can interrupt a call that waits for the thread. So it can leave sockets alone, and this process then notes its own.
+ * A signal can interrupt a call that waits for the thread. So it can leave sockets and room alone, and this process then notes its own sockets.
  */
 #include "module.h"
 
@@ -162,7 +162,7 @@ static void note_call(pid_t caller, const struct seccomp_data *call, bool is_ans
 
 /* Nothing has seen which addresses its programs serve. But in its own network, only those can answer. */
 void addresses_note_own(long number, const long argument[], long result) {
-    bool names_address = number == SYS_connect || (number == SYS_sendto && argument[4]) ||
+    bool names_address = number == SYS_connect || number == SYS_bind || (number == SYS_sendto && argument[4]) ||
                          (number == SYS_sendmsg && result != -EFAULT && result != -EBADF && result != -ENOTSOCK &&
                           ((struct msghdr *)argument[1])->msg_name);
     if (!notes_own || !names_address || getpid() != notes_own) return;
@@ -223,10 +223,15 @@ PyObject *watch_addresses(PyObject *module, PyObject *arguments) {
         LOAD(offsetof(struct seccomp_data, args[1])),
         SKIP_UNLESS(SIOCGIFHWADDR, 1), RETURN(SECCOMP_RET_USER_NOTIF),
         RETURN(SECCOMP_RET_ALLOW),
-        SKIP_UNLESS(SYS_fallocate, 4),
+        SKIP_UNLESS(SYS_fallocate, 8),
         LOAD(offsetof(struct seccomp_data, args[5])),
-        SKIP_UNLESS(OWN_CALL_MARK, 1), RETURN(SECCOMP_RET_ALLOW), /* trouble.c sees its answer */
-        RETURN(SECCOMP_RET_USER_NOTIF),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, OWN_CALL_MARK, 5, 0), /* trouble.c sees its answer */
+        LOAD(offsetof(struct seccomp_data, args[3]) + 4), /* the size's top half */
+        SKIP_UNLESS(0, 2),
+        LOAD(offsetof(struct seccomp_data, args[3])),
+        BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, LEAST_FREE_BYTES, 0, 1), /* a disk that lacks less is seen to be full */
+        RETURN(for_sockets),
+        RETURN(SECCOMP_RET_ALLOW),
         SKIP_UNLESS(SYS_sendto, 3),
         LOAD(offsetof(struct seccomp_data, args[5])), /* the address's size */
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0, 1, 0),

@@ -16,7 +16,6 @@
 #include "trouble.h"
 
 enum {
-    LEAST_FREE_BYTES = 1 << 20, /* on a full disk, small files still come and go */
     LEAST_FREE_INODES = 64,
     SMALL_DISKS_PARTS = 16,     /* of which one must be free, if that is less */
     FILLED_BYTES_PER_US = 4000, /* by a fast writer */

@@ -6,6 +6,8 @@
 #include <stddef.h>
 #include <stdint.h>
 
+enum { LEAST_FREE_BYTES = 1 << 20 }; /* on a full disk, small files still come and go */
+
 int disk_lack(const char *path); /* ENOSPC or EROFS if its disk takes no more, and otherwise 0 */
 bool disks_watch(const char *paths, size_t size); /* each path ends with a NUL. False with errno set */
 void disks_check(void); /* returns only if all those have room */

@@ -151,6 +151,7 @@ static void prepare(void) {
 static long call(long number, long a, long b, long c, long d, long e, long f) {
     long result = trouble_call(number, a, b, c, d, e, f);
     if (number == SYS_getdents64 && f != OWN_CALL_MARK) neighbours_hide(a, (char *)b, result);
+    addresses_note_own(number, (long[]){a, b, c, d, e, f}, result);
     return with_errno(result);
 }
 
@@ -214,7 +215,7 @@ static void prepare(void) {}
     X(socket, call, socket, a, b, c) X(socketpair, call, socketpair, a, b, c, d) X(shmget, call, shmget, a, b, c)       \
     X(accept, waiting_call, accept, a, b, c) X(accept4, waiting_call, accept4, a, b, c, d)                              \
     X(connect, waiting_call, connect, a, b, (int)c) X(sendmsg, waiting_call, sendmsg, a, b, c)                          \
-    X(sendto, waiting_call, sendto, a, b, c, d, e, (int)f)
+    X(sendto, waiting_call, sendto, a, b, c, d, e, (int)f) X(bind, call, bind, a, b, (int)c)
 #define OTHER_CALLS(X) X(posix_fallocate) X(syscall)
 #endif
 

@@ -51,6 +51,7 @@ class Probe(Struct, frozen=True):
     fails_at_once: bool = False  # with its default parameters, it completed no step
     needs_clock_choice: bool = False  # it repeats itself on either clock, but with other outputs
     follows_date: bool = False  # it is open, and repeats itself only within a minute or a day
+    clocked: tuple[str, ...] = ()  # the outputs for which either of those two holds, if they are known
 
 
 class Restore(Struct, frozen=True):
@@ -139,6 +140,11 @@ def evidence(
 def _agree(one: Outcome, other: Outcome) -> bool:
     """In the steps that both have taken."""
     return all(one.rows.get(step, row) == row for step, row in other.rows.items())
+
+
+def _unlike_outputs(one: Outcome, other: Outcome) -> tuple[str, ...]:
+    """Of two lives `by_output`. None if either has failed."""
+    return tuple(name for name, found in one.outputs.items() if other.outputs.get(name, found) != found)
 
 
 def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Probe:
@@ -245,6 +251,12 @@ class _Trials:
         names = tuple(name for name, found in earlier.outputs.items() if later.outputs.get(name) != found)
         return names if len(names) < len(earlier.outputs) else ()
 
+    def _two_lives(self, first: Outcome) -> tuple[Outcome, Outcome]:
+        """Outside a runner, by output, and in two seconds."""
+        (earlier,) = self.run(one := Pass(min(max(first.rows), PROBED_STEPS), by_output=True))
+        clocks.await_next_second()
+        return earlier, self.run(one)[0]
+
     def restores(self, first: Outcome, saving: Outcome) -> list[Restore]:
         return [
             Restore(
@@ -270,10 +282,15 @@ class _Trials:
             return verdict
         if not verdict.repeatable:
             verdict = replace(verdict, repeatable=True, restore_problem="its outputs depend on its clock")
+            if len(model.outputs) > 1 and (timed := self._timed_outputs(model, saving)):
+                one, other = self._two_lives(first)  # a `CPUtime` differs, and needs the run's clock
+                timed = tuple(name for name in timed if one.outputs.get(name, -1) == other.outputs.get(name))
+                verdict = replace(verdict, needs_clock_choice=bool(timed), clocked=timed)
         elif not problem and _difference(first, saving):
             verdict = replace(verdict, needs_clock_choice=self._differs_by_its_clock(model, first))
         elif not problem and model.may_read_clock:
-            verdict = replace(verdict, needs_clock_choice=self._has_timeout(model, saving))
+            timed = self._timed_outputs(model, saving)
+            verdict = replace(verdict, needs_clock_choice=bool(timed), clocked=timed)
         self._contained = None if problem else model
         verdict = replace(verdict, purity_problem=impurity or problem or saving.purity_problem)
         scouts_problem = verdict.scouts_problem if problem else saving.scouts_off
@@ -293,14 +310,15 @@ class _Trials:
         (inside,), (outside,) = self._run(model, one), self.run(one)
         return bool(_difference(first, inside)) and not _difference(first, outside)
 
-    def _has_timeout(self, model: Model, usual: Outcome) -> bool:
-        """Whether longer steps than the probe's would let the run's clock change its rows.
+    def _timed_outputs(self, model: Model, usual: Outcome) -> tuple[str, ...]:
+        """Those that the run's clock would change, with longer steps than the probe's.
 
         The leaps end before today, and a life without them begins on the same date. So no licence ends.
         """
-        one, age_s = Pass(min(max(usual.rows), COMPARED_STEPS)), (COMPARED_STEPS + 1) * _LEAP_S
+        one = Pass(min(max(usual.rows), COMPARED_STEPS), by_output=True)
+        age_s = (COMPARED_STEPS + 1) * _LEAP_S
         (leaping,) = self._run(model, one, age_s, _LEAP_S)
-        return not _agree(usual, leaping) and not _agree(leaping, *self._run(model, one, age_s))
+        return () if _agree(usual, leaping) else _unlike_outputs(leaping, *self._run(model, one, age_s))
 
     def on_other_dates(self, first: Outcome, verdict: Probe) -> Probe:
         """Adds whether an open model's rows follow the date.
@@ -314,13 +332,13 @@ class _Trials:
             return verdict
 
         def life(date: int) -> Outcome:
-            one = Pass(min(max(first.rows), PROBED_STEPS))
+            one = Pass(min(max(first.rows), PROBED_STEPS), by_output=True)
             return self._processes.run(replace(self._task(model), date=date), [one])[0]
 
         near, far = clocks.earlier_dates(model, self._date)
-        if _agree(first, earlier := life(near)) or _agree(earlier, life(far)):
+        if _agree(first, earlier := life(near)) or not (dated := _unlike_outputs(earlier, life(far))):
             return verdict
-        return replace(verdict, follows_date=_agree(earlier, life(near)))
+        return replace(verdict, follows_date=_agree(earlier, life(near)), clocked=dated)
 
     def lasting(self, first: dict[str, int], second: dict[str, int]) -> dict[str, int]:
         """Of two lives' outputs, those that every probe would find, on any day. They go into its platform."""

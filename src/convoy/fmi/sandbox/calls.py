@@ -2,17 +2,19 @@
 
 In a probe, it also tells whether the instance could notice another: by a lock, or in the list of processes.
 
-Whether a call was answered plays no part, unless its programs are not watched. That alone then shows what
-they serve.
+Whether a call was answered plays no part, unless its programs are not watched. That, and the kernel's
+tables, then show what they serve.
 """
 
 import ipaddress
 import json
 import os
+import re
 import socket
 import struct
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from contextlib import suppress
+from pathlib import Path
 from typing import Literal, NamedTuple
 
 from convoy.fmi import _native
@@ -52,6 +54,17 @@ def address_text(host: str, port: int) -> str:
     return f"{name}:{port}"
 
 
+def _places_served_now() -> Iterator[int | bytes]:
+    """In this process's network, as in `Use.place`. See proc_net(5)."""
+    for table in "tcp", "tcp6", "udp", "udp6":
+        with suppress(OSError):
+            lines = Path("/proc/self/net", table).read_text()
+            yield from (int(port, 16) for port in re.findall(r"(?m)^ *\d+: \w+:(\w+) 0+:0000 ", lines))
+    with suppress(OSError):
+        for path in re.findall(rb"(?m)^\w+: (?:\S+ +){6}(.+)$", Path("/proc/self/net/unix").read_bytes()):
+            yield os.path.basename(re.sub(b"^@", b"\0", path))
+
+
 class Calls:
     """Of this process and all that it starts from now on. Legal once, and with one thread. Raises OSError."""
 
@@ -65,7 +78,7 @@ class Calls:
         is_probe: bool,
         of_programs: bool = True,
     ) -> None:
-        self._absent = absent
+        self._absent, self._of_programs = absent, of_programs
         self._network, self._servers, self._own_addresses = network, servers, own_addresses
         self._paths = (*shared_paths, *_OF_THE_SYSTEM, NOWHERE)
         self._meeting: str | None = None
@@ -79,6 +92,8 @@ class Calls:
     def undeclared(self) -> tuple[int, str] | None:
         """The first step of those uses, and them in words, with the lines that would list them."""
         self._judge_notes()
+        if not self._of_programs and any(each.place and not self._is_own(each) for each in self._uses):
+            self._served.update(_places_served_now())
         if self._network:
             for use in _SERVING, _UNKNOWN, *filter(self._is_own, self._uses):
                 self._uses.pop(use, None)
@@ -116,7 +131,7 @@ class Calls:
 
     def _is_own(self, use: Use) -> bool:
         by_chance = isinstance(use.place, int) and use.place in _BY_CHANCE and 0 in self._served
-        return by_chance or use.place in self._served
+        return (by_chance and self._of_programs) or use.place in self._served
 
     def _judge(self, use: bytes, family: int, address: bytes) -> Use | None:
         if use == b"m":

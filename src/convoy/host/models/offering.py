@@ -40,11 +40,6 @@ def offer_of(
     """Raises Refused if the rules' patterns are past a limit, or they lack a line that the model needs."""
     if prepared.meeting and not (rules.host_seats or rules.seats == 1):
         raise Refused(confinement.meeting_advice(name, prepared.meeting))
-    clock = config.policy_of(name).clock
-    if current and prepared.needs_clock_choice and clock != "run":
-        raise Refused(clocks.choice_advice(name))
-    if current and prepared.follows_date and clock != "host":
-        raise Refused(clocks.date_advice(name))
     model = prepared.model
     is_vouched_for = chosen(config.exact_state, name) and prepared.restores
     scouts_problem = prepared.scouts_problem or (REACHES_OUT if model.access.reaches_out else None)
@@ -74,6 +69,11 @@ def offer_of(
     )
     interface = narrow(interface, rules.terms)
     published = {each.name for each in interface.outputs}
+    if current and not (prepared.clocked and published.isdisjoint(prepared.clocked)):
+        if prepared.needs_clock_choice and config.policy_of(name).clock != "run":
+            raise Refused(clocks.choice_advice(name))
+        if prepared.follows_date and config.policy_of(name).clock != "host":
+            raise Refused(clocks.date_advice(name))
     repeats = published.isdisjoint(prepared.differing) if prepared.differing else prepared.repeatable
     platform, exact_state = prepared.from_host.platform(published), interface.exact_state and repeats
     interface = structs.replace(interface, platform=platform, repeatable=repeats, exact_state=exact_state)

@@ -48,6 +48,7 @@ class Prepared(Struct):
     meeting: str | None = None  # how its instances could notice each other
     needs_clock_choice: bool = False
     follows_date: bool = False
+    clocked: tuple[str, ...] = ()  # neither of those two matters if none of these outputs is published
 
 
 class Order(Struct):
