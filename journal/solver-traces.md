@@ -93,3 +93,13 @@ With inputs that jump in most of 128 steps, against FMPy's CVode at 1e-9, as the
 
 Of the Modelica Standard Library's 121 examples in the packages used before, 22 were exported, among them all that had gone wrong. FMPy or OpenModelica could judge 19, and all are right in 500 steps and in 20.
 The worst is `ElasticBearing`, 0.5% off. After the last fix, 12 others were drawn, ten from magnetics, machines, converters and state graphs. Ten could be judged, and all are right, the worst 0.7% off. The rest of the library was not run again.
+
+## All examples of the Standard Library, with version 3
+
+Of the 122 examples in six packages of version 4.0.0, 110 have a yardstick: FMPy's CVode, or OpenModelica's own simulation, agreeing with itself at two tight tolerances. In 500 steps, 107 are within 1% of it. The other three are as with version 2:
+
+| Example | What differs | Judgement |
+| --- | --- | --- |
+| `SinCosEncoder` | An angle is π for -π, in one row. | It is the same angle. |
+| `LossyGearDemo2` | Two torques are 7% off for 57 ms, at two of four lengths of step. The motion is right. | The gear and the bearing are both stuck then, so the model leaves open how they share the torque. |
+| `ThyristorBehaviourTest` | The export crashes. | [Bug 5950](bugs/5950-an-export-crashes-on-a-trial-point.md). |
