@@ -13,7 +13,7 @@ Three fixes tried to guess. Each was right for some runs, and wrong for others.
 
 ## The rule
 
-**The run goes on to step k as if the unit had failed there, and stores its rows only as drafts.** If it ends sooner, they are saved. Otherwise the group's votes are withdrawn, and two new copies replay them on the new clock.
+**The run goes on to step k as if the unit had failed there, and stores its rows only as drafts.** If a stop or a failure ends it sooner, on rows that two copies have given, they are saved. Otherwise the group's votes are withdrawn, and two new copies replay them on the new clock.
 If the first of those gives another row, all unsaved rows are taken back, as a branch's inherited ones are. `master/copies/openings.py` has it, and `tests/master/test_many_openings.py` tries it with several units, failures, stops and faults.
 
 | Choice | Taken | Not taken |

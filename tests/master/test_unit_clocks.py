@@ -5,6 +5,7 @@ Outside a runner these toys have their host's clock, and go wrong near the end. 
 
 import errno
 import random
+from array import array
 from collections import defaultdict
 
 import pytest
@@ -317,6 +318,23 @@ def test_only_the_order_of_steps_decides_the_clock(monkeypatch, seed):  # bugs 5
         dice.choice([night.restarts, night.worker, night.takeover, night.takeover])()
     assert night.end() == ("failed" if failing_step else "finished", rows[: failing_step or None])
     assert "gave other rows" not in " ".join(night.log.status().notes)
+
+
+def test_a_stop_that_only_a_wrong_row_meets_releases_no_row(monkeypatch):  # bug 5903
+    rows, erred = rows_outside_a_runner(monkeypatch, CHAIN), []
+    night = Night(monkeypatch, opens, replace(CHAIN, stops={"never": Check(signal="u0.switch", max=2)}),
+                  wrong_step=WRONG_EARLY)  # fmt: skip
+
+    def advance(group, *more, advance=toys.ToyGroup.advance):
+        taken, cells = advance(group, *more)
+        if group.spec.units[0].name == "u0" and group.step == 250 and taken and not erred:
+            erred.append(True)
+            cells = array("q", [5] * (len(cells) // 8)).tobytes()
+        return taken, cells
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+    night.slow_down(monkeypatch, "u0")
+    assert night.end() == ("finished", rows) and erred
 
 
 @pytest.mark.parametrize("seats", [None, 1])

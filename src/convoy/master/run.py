@@ -618,7 +618,7 @@ class Run:
             if self._saver.written_step >= self.exact.end_step:
                 self.end("cancelled")
             return
-        outcome = self.exact.outcome(self.exact.stored_step if is_held else self._saver.written_step)
+        outcome = self.exact.outcome(self._openings.reached_step if is_held else self._saver.written_step)
         if isinstance(outcome, Failure):
             if outcome.is_opening:
                 self._openings.count(outcome)

@@ -38,12 +38,21 @@ class Openings:
         self._supervisor.drop(copy)
 
     def holds_rows(self) -> bool:
-        """Until the run has passed the last opening, or met a stop."""
-        if self._record.held_step and (
-            self._exact.storable_step() >= self._record.held_step or self._exact.is_stopped
+        """Until the run has passed the last opening, or two copies of every group have met a stop."""
+        exact, held_step = self._exact, self._record.held_step
+        if held_step and (
+            exact.storable_step() >= held_step or (exact.is_stopped and self.reached_step >= exact.end_step)
         ):
             self.release_rows()
         return self._record.held_step > 0
+
+    @property
+    def reached_step(self) -> int:
+        """Of a run whose rows are held. A stop or a failure may come of one host's wrong row."""
+        exact, ending = self._exact, self._exact.failure()
+        return (
+            exact.stored_step if ending and ending.is_opening else min(exact.stored_step, exact.agreed_step)
+        )
 
     def release_rows(self) -> None:
         """No unit will lose its clock at any step that is known."""
