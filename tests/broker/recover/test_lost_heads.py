@@ -8,7 +8,7 @@ from msgspec import msgpack
 from sim.archive.world import ArchivingCluster
 from support import toys
 from support.front import ring
-from support.recovery import Recovered
+from support.recovery import Recovered, backups
 
 from convoy.broker.recover import recovery
 from convoy.broker.recover.lost_head import head_of
@@ -16,6 +16,7 @@ from convoy.broker.recover.old_store import OldStore
 from convoy.broker.storage.sqlite_store import Disk
 from convoy.log.model import DIRECTORY, Batch, Cut, Head, OwnKind, Put, Record
 from convoy.wire.formats.records import Kind
+from convoy.wire.messages import requests
 
 
 def real_store(folder, records, heads):
@@ -23,6 +24,12 @@ def real_store(folder, records, heads):
         disk.open()
         disk.commit(Batch([Put(log, each) for log, own in records.items() for each in own], heads, None))
     return folder / "logs.sqlite"
+
+
+def store_of(machine, tmp_path):
+    image = machine.disk.platter
+    records = {log: [record for record, _ in own.values()] for log, own in image.records.items()}
+    return real_store(tmp_path / "data", records, dict(image.heads))
 
 
 def change(path, sql, *parameters):
@@ -39,15 +46,32 @@ def test_a_finished_run_keeps_its_rows_and_its_batch(tmp_path, whose, damage):
     (master := old[old["b1"].logs.master(run)]).kill()
     old.finish([run])
     old.run(1)
-    image = next(each for each in old.machines.values() if each is not master).disk.platter
-    records = {log: [record for record, _ in own.values()] for log, own in image.records.items()}
-    path = real_store(tmp_path / "data", records, dict(image.heads))
+    path = store_of(next(each for each in old.machines.values() if each is not master), tmp_path)
     change(path, f"UPDATE heads SET {damage} WHERE name = ?", run if whose == "the run's" else DIRECTORY)
     with ExitStack() as held:
         new = Recovered(old, [OldStore(path, tmp_path, held)])
     assert new.report.runs == {"finished": 1} and new.report.lost == {recovery.HIDDEN: [str(path)]}
     assert new.rows(run) == toys.lockstep(ring(200))
     assert not any("lost its key" in note for note in new.report.notes)
+
+
+@pytest.mark.parametrize("request_of", [requests.Cancel, requests.Delete])
+def test_a_batch_that_may_have_been_ended_comes_back_paused_and_is_named(tmp_path, request_of):  # bug 5920
+    old = ArchivingCluster(archives=0)
+    backup, (ended,), _ = [], old.submit([ring(200)]), old.submit([ring(300)])
+    batch = ended.rpartition("-")[0]
+    if request_of is requests.Delete:
+        backup = backups(old, ["b1"])  # which has the run under way
+        old.finish([ended])
+    old.demand(request_of(batch))
+    old.run(3)
+    path = store_of(old["b1"], tmp_path)
+    change(path, "UPDATE heads SET data = x'00' WHERE name = ?", DIRECTORY)
+    with ExitStack() as held:
+        new = Recovered(old, [OldStore(path, tmp_path, held), *backup])
+    assert new.report.lost[recovery.DOUBTED] == [batch]
+    (status,) = new.status([ended])
+    assert status.pause if backup else status.state == "cancelled"
 
 
 def records_of(story):
