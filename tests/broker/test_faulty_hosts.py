@@ -152,6 +152,27 @@ def start_probing(cluster, name, seconds):
     cluster.after(seconds, finish)
 
 
+def test_a_run_gives_up_its_seat_for_the_probe_that_it_waits_for():  # bug 5922
+    (cluster := Cluster()).start_host("cedar-1", replace(toys.interface("cedar"), platform=RIGHT), seats=1)
+    cluster.run(5)
+    runs = cluster.submit([toys.ring(["ash", "cedar"], 100)])
+    cluster.run(2)
+    start_probing(cluster, "cedar-2", 30)
+    cluster.run(20)
+    assert not cluster.hosts["cedar-1"].agent.copies
+    (status,) = cluster.finish(runs)
+    assert (status.state, status.on_one_host) == ("finished", [])
+
+
+def test_no_wrong_row_is_saved_beside_a_rival_that_drains():  # bug 5923
+    start_faulty_host(cluster := Cluster(), platform=WRONG)
+    start_sound_hosts(cluster, ["cedar-2"], platform=RIGHT)
+    cluster.hosts["cedar-2"].agent.draining = True
+    cluster.run(6)
+    (status,) = cluster.finish(cluster.submit([SCENARIO]))
+    assert status.state == "failed" and status.saved_step < 1
+
+
 def test_a_run_that_comes_while_the_others_still_probe_gets_their_rows_and_platform():  # bug 5581
     cluster = Cluster()
     start_probing(cluster, "cedar-2", 20)

@@ -196,8 +196,8 @@ class Seconds:
     def _place(self, slot: Slot) -> None:
         if self._exact.is_computed:
             self._reserve(slot, self._draw(slot) or self.pairing.candidates(slot))
-            if not slot.second and slot.working and not slot.working.host.runs(slot.marks.group):
-                self._make_room(slot)  # for the probe that puts its model on offer again
+            if not slot.second and self._awaits_a_probe(slot):
+                self._give_up_spare_places()
             if not slot.second:
                 self._try_other_platforms(slot)
         elif slot.working or slot.marks.real >= self._exact.end_step:
@@ -205,6 +205,11 @@ class Seconds:
             hosts = drawn or self._with_room(slot, self._willing(slot))
             slot.is_alone = not hosts
             self._reserve(slot, hosts)
+
+    def _awaits_a_probe(self, slot: Slot) -> bool:
+        """One that puts its model on offer, there or on another host. It may need the run's seats."""
+        working = slot.working
+        return bool((working and not working.host.runs(slot.marks.group)) or self.pairing.probing(slot))
 
     def _with_room(self, slot: Slot, hosts: list[Host]) -> list[Host]:
         """Those on which one more copy of the group would be in nobody's way.

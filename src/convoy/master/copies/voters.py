@@ -39,12 +39,14 @@ def _may_vote(slot: Slot, host: Host, hosts: Hosts) -> bool:
 def _rank(slot: Slot, host: Host, exact: ExactRun | None) -> int:
     """Hosts are asked only if none has a lower rank.
 
-    One that drains is spared until the run has all its rows. Of those that are not able, the ones that have
-    failed least come first. So each is tried in turn, until one has recovered.
+    One that drains is spared until the run has all its rows, unless it `disputes` them and gets no copy till
+    then anyway. Of those that are not able, the ones that have failed least come first. So each is tried in
+    turn, until one has recovered.
     """
     if not is_able(slot, host):
         return _UNABLE + _failures(slot, host)
-    return _SPARED if host.load.draining and not (exact and exact.ready_step >= exact.end_step) else _READY
+    is_spared = host.load.draining and (host.runs(slot.marks.group) or not host.connected)
+    return _SPARED if is_spared and not (exact and exact.ready_step >= exact.end_step) else _READY
 
 
 def present(slot: Slot, hosts: Hosts, exact: ExactRun | None = None) -> Iterator[Host]:
