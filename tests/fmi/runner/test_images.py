@@ -294,6 +294,13 @@ def test_a_scout_ends_before_it_opens_a_mapped_file_for_writing(model, contained
     assert floats(group.scout(pack([0, 1]), 2, 60).signals) == [1]
 
 
+@pytest.mark.xfail(reason="bug 5840: a scout's view of its folder is a table of 4,096")
+def test_a_scout_may_use_a_file_beside_thousands_of_others(model, contained):
+    start = 'for (int i = 0; i < 4200; i++) sprintf(name, "%d", i), close(creat(name, 0600));'
+    group = contained(model("char name[9];", start, 'y = u + access("7", F_OK);'))
+    assert floats(group.scout(pack([7]), 1, 60).signals) == [7]
+
+
 def test_units_that_share_a_runner_keep_their_globals_and_delays(bench, contained, tmp_path):
     feed = Feed("u", 0, inside=True, delay_steps=3, sample_steps=2)
     members = unit(bench.model("global_gain"), gain=2.0), unit(bench.model("global_gain"), "b", [feed])

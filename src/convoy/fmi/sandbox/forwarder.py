@@ -16,15 +16,16 @@ import threading
 import traceback
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple, NoReturn
 
-from convoy.fmi.sandbox import child_programs
+from convoy.fmi.sandbox import child_programs, trouble
 
 Servers = dict[tuple[str, int], list[str]]
 """By each address and port that an instance may call: all the addresses of that server."""
 
 _CONNECT_S = 10.0  # for each of a server's addresses, so that several fit in a model's time for a call
 _PARTING_S = 2  # after its instance has ended, for the last words, which may give a licence back
-_MOST_CONNECTIONS = 1024  # further ones are reset
+_MOST_CONNECTIONS = 1024  # not counting those that the server has closed
 _MOST_SENDERS = 256  # of datagrams. The one that has been silent for longest gets no more answers.
 _MOST_FILES = 4096  # enough for those, and for 256 servers
 _READ_BYTES = 64 << 10
@@ -64,7 +65,11 @@ def _die_at_end_of(pipe: int) -> None:
 
 def _as_last_file(fd: int) -> int:
     """Linux releases a dead process's files from the last down, so this one ends before any connection."""
-    return os.dup2(fd, min(_MOST_FILES, resource.getrlimit(resource.RLIMIT_NOFILE)[0]) - 1)
+    return os.dup2(fd, _last_file())
+
+
+def _last_file() -> int:
+    return min(_MOST_FILES, resource.getrlimit(resource.RLIMIT_NOFILE)[0]) - 1
 
 
 def _keep_only(*kept: int) -> None:
@@ -74,13 +79,29 @@ def _keep_only(*kept: int) -> None:
             os.close(fd)
 
 
+class _Connection(NamedTuple):
+    """One that the instance has made."""
+
+    inner: socket.socket
+    thread: threading.Thread
+    is_spent: threading.Event  # the server has said all
+
+
+def _give_up(why: str) -> NoReturn:
+    """That ends the instance, which would take a reset for its server's."""
+    print(f"the model's connections cannot be forwarded: {why}", file=sys.stderr, flush=True)
+    with suppress(OSError):  # another thread may have been first
+        os.close(_last_file())
+    os._exit(1)
+
+
 class _Forwarder:
     """Datagrams pass through its loop. Each connection has a thread for each direction."""
 
     def __init__(self, servers: Servers, line: socket.socket) -> None:
         self._servers = servers
         self._ready = selectors.DefaultSelector()
-        self._connections: list[threading.Thread] = []
+        self._connections: list[_Connection] = []
         self._senders: dict[tuple[socket.socket, object], socket.socket] = {}  # the latest last
         while fds := socket.recv_fds(line, 1, 2)[1]:
             for fd, serve in zip(fds, (self._accept, self._send), strict=True):
@@ -94,7 +115,7 @@ class _Forwarder:
         while self._serve(0):
             pass
         for connection in self._connections:
-            connection.join()
+            connection.thread.join()
 
     def _watch(self, end: socket.socket, serve: partial[None]) -> None:
         end.setblocking(False)
@@ -108,14 +129,23 @@ class _Forwarder:
 
     def _accept(self, listener: socket.socket) -> None:
         inner, (called, port) = listener.accept()[0], listener.getsockname()[:2]
-        self._connections = [each for each in self._connections if each.is_alive()]
-        if len(self._connections) >= _MOST_CONNECTIONS:
-            _reset(inner, f"it has {_MOST_CONNECTIONS} connections already")
-            return
+        self._make_room()
         # The model takes its first call for answered, and so will not try the server's other addresses.
         addresses = sorted(self._servers[called, port], key=lambda each: each != called)
-        self._connections.append(threading.Thread(target=_connect, args=(inner, addresses, port)))
-        self._connections[-1].start()
+        is_spent = threading.Event()
+        thread = threading.Thread(target=_connect, args=(inner, addresses, port, is_spent))
+        self._connections.append(_Connection(inner, thread, is_spent))
+        thread.start()
+
+    def _make_room(self) -> None:
+        """A model may never close its end."""
+        self._connections = [each for each in self._connections if each.thread.is_alive()]
+        if len(self._connections) >= _MOST_CONNECTIONS:
+            if not (spent := next((each for each in self._connections if each.is_spent.is_set()), None)):
+                _give_up(f"it has {_MOST_CONNECTIONS:,} open already")
+            self._connections.remove(spent)
+            with suppress(OSError):
+                spent.inner.shutdown(socket.SHUT_RD)  # wakes its thread, which closes it
 
     def _send(self, inner: socket.socket) -> None:
         data, sender = inner.recvfrom(_READ_BYTES)
@@ -134,16 +164,18 @@ def _answer(outer: socket.socket, inner: socket.socket, sender: tuple[str, int])
     inner.sendto(outer.recv(_READ_BYTES), sender)
 
 
-def _connect(inner: socket.socket, addresses: list[str], port: int) -> None:
+def _connect(inner: socket.socket, addresses: list[str], port: int, is_spent: threading.Event) -> None:
     for address in addresses:
         try:
             outer = socket.create_connection((address, port), _CONNECT_S)
         except OSError as error:
+            if error.errno in trouble.ERRORS:
+                _give_up(str(error))
             problem = f"{address}, port {port}: {error}"
             continue
         with inner, outer:
             outer.settimeout(None)
-            (back := threading.Thread(target=_carry_back, args=(outer, inner))).start()
+            (back := threading.Thread(target=_carry_back, args=(outer, inner, is_spent))).start()
             with suppress(OSError):
                 _carry(inner, outer)
             with suppress(OSError):
@@ -159,10 +191,11 @@ def _carry(source: socket.socket, sink: socket.socket) -> None:
         sink.sendall(data)
 
 
-def _carry_back(outer: socket.socket, inner: socket.socket) -> None:
+def _carry_back(outer: socket.socket, inner: socket.socket, is_spent: threading.Event) -> None:
     """An answer that breaks off ends in a reset, lest the model take it for whole."""
     try:
         _carry(outer, inner)
+        is_spent.set()
         inner.shutdown(socket.SHUT_WR)
     except OSError:
         inner.setsockopt(*_RESET_AT_CLOSE)
