@@ -11,7 +11,7 @@ one host against one, a run that came before the others had probed, and a broker
 **Rows that two hosts have given are *seconded*, and the directory keeps that. Any others are in doubt.** `placement/disputes.py` has all that follows for a run whose platform is in doubt.
 
 - A host that is still probing the model, and a *rival*, whose probe differs only in its rows, count as voters. So the one host does not confirm itself while either is up.
-- The run does not begin while a host is probing, or while a rival is up and another host is away. If two hosts agree against its platform, it gets theirs.
+- The run does not begin while a host is probing, or while it has a rival and any host is away. A rival counts until it has been gone for 5 minutes. If two hosts agree against its platform, it gets theirs.
 - One against one, it begins, and the rival gives its rows again after the last step. A difference then goes to [the usual vote](votes-by-host.md), and fails the run.
 
 Nothing changes for a seconded platform, so two kinds of sound host never check each other.

@@ -9,6 +9,7 @@ from support import toys
 from support.front import Cluster
 from support.stepping import World
 
+from convoy.master.placement.refusals import PATIENCE_S
 from convoy.wire.messages.requests import GetJob
 from convoy.wire.messages.unoffered import PREPARING
 
@@ -134,7 +135,17 @@ def test_while_the_last_old_host_drains_new_runs_wait_for_its_update(is_stopped)
     if not is_stopped:
         old.interface = updated.interface
         old.start()
-    assert cluster.finish(runs)[0].state == "finished"
+    assert cluster.finish(runs, 30 + PATIENCE_S * is_stopped)[0].state == "finished"
+
+
+def test_an_outvoted_host_gets_no_run_while_the_others_are_briefly_away():  # bug 5924
+    runs = (cluster := outvoted_and_left_alone()).submit([SCENARIO])
+    cluster.run(60)
+    assert "the probe on cedar-2, cedar-3 gave other outputs" in cluster.status(runs)[0].notes[0]
+    for name in "cedar-2", "cedar-3":
+        cluster.hosts[name].start()
+    (status,) = cluster.finish(runs)
+    assert (status.state, cluster.rows(status.id)) == ("finished", toys.lockstep(SCENARIO))
 
 
 def start_probing(cluster, name, seconds):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from convoy.master.placement.host import Host
 from convoy.master.placement.hosts import Hosts
+from convoy.master.placement.refusals import PATIENCE_S
 from convoy.scenario.model import platforms
 from convoy.scenario.model.plan import Group, UnitSpec
 from convoy.text import listed
@@ -46,12 +47,17 @@ def is_probing(group: Group, host: Host, hosts: Hosts) -> bool:
     return is_coming and any(_is_doubted(group, unit, hosts) for unit in lacking)
 
 
+def _rivals(group: Group, hosts: Hosts) -> dict[str, Group]:
+    """By host. One that is away counts for a while, or a brief outage would decide a run's platform."""
+    lately = (host for host in hosts.by_supplier[group.supplier] if host.quiet_s < PATIENCE_S)
+    return {host.name: moved for host in lately if (moved := rivals_group(group, host, hosts))}
+
+
 def outvoted(group: Group, hosts: Hosts) -> set[str]:
     """The hosts with the group's platforms, if those are in doubt and two hosts have given a rival's."""
-    own = hosts.by_supplier[group.supplier] if has_doubt(group, hosts) else []
-    rivals = [moved for host in own if host.reachable and (moved := rivals_group(group, host, hosts))]
+    rivals = [*_rivals(group, hosts).values()] if has_doubt(group, hosts) else []
     is_lost = any(rivals.count(moved) > 1 or not has_doubt(moved, hosts) for moved in rivals)
-    return {host.name for host in own if is_lost and host.runs(group)}
+    return {host.name for host in hosts.by_supplier[group.supplier] if host.runs(group)} if is_lost else set()
 
 
 def reason_to_wait(group: Group, hosts: Hosts) -> str | None:
@@ -61,7 +67,7 @@ def reason_to_wait(group: Group, hosts: Hosts) -> str | None:
     up = [host for host in hosts.by_supplier[group.supplier] if host.reachable]
     if probing := [host.name for host in up if is_probing(group, host, hosts)]:
         return f"only one host has probed its model, and {listed(probing)} is still preparing it."
-    rivals = [host.name for host in up if rivals_group(group, host, hosts)]
+    rivals = sorted(_rivals(group, hosts))
     if rivals and (outvoted(group, hosts) or not hosts.has_heard_all_of(group)):
         return (
             f"the probe on {listed(rivals)} gave other outputs than the one host with this run's platform."
