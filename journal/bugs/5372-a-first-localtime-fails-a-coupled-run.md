@@ -1,11 +1,13 @@
-# 5372: A first `localtime` fails a coupled run (open)
+# 5372: A first `localtime` failed a coupled run (fixed)
 
-**Found** by a tester of the core. It is what the fix of [5404](5404-qsort-failed-a-coupled-run.md) leaves.
+**Found** by a tester of the core. It is what the fix of [5404](5404-qsort-failed-a-coupled-run.md) left.
 
-**How it shows.** A model first calls `localtime` in a later step. Its coupled run fails, and its exact one finishes.
+**How it showed.** A contained model first called `localtime`, or even `gmtime`, in a later step. Its coupled run failed, and its exact one finished.
 
-**Cause.** That call opens a file, which no scout may.
+**Cause.** That call reads the time zone's file, which lay outside a scout's view. An open model was spared, as its worker reads the zone at its start.
 
-**Fix.** None yet. Letting real units take that step would end a span wherever a process is new, so faults would change bits.
+**Fix.** A runner's scout may read `/etc/localtime` and what lies in `/usr/share/zoneinfo`. Reading the zone as a runner starts would have put the host's zone into every image, unseen by the watch on purity.
 
-**Test.** `test_a_first_localtime_fails_no_coupled_run`, which is expected to fail.
+**Cost.** None known. A zone that `TZ` or `TZDIR` names elsewhere still ends a scout.
+
+**Test.** `test_a_scout_may_be_first_to_read_the_time_zone`.

@@ -1,11 +1,13 @@
-# 5444: A coupled reference hides a model's crash (open)
+# 5444: A coupled reference hid a model's crash (fixed)
 
 **Found** by the tester of the fixes to bands.
 
-**How it shows.** A contained model that imports `fopen` aborts at step 331. `convoy reference` says that it needs a process to itself, and names neither the crash nor its step. A fleet names both.
+**How it showed.** A contained model that imports `fopen` aborted at step 331. `convoy reference` said that it needs a process to itself, and named neither the crash nor its step. A fleet names both.
 
-**Cause.** `reference/in_runners.py` takes any death of a runner for an open model, and begins again without one, which is refused.
+**Cause.** `reference/in_runners.py` took any death of a runner for an open model, and began again without one, which is refused.
 
-**Fix.** None yet. It could ask how the runner ended.
+**Fix.** For a coupled unit that could not do without its runner, the runner's death is the error.
 
-**Test.** `test_the_reference_names_the_step_of_a_crash`, which is expected to fail.
+**Cost.** None: beginning again could only be refused.
+
+**Test.** `test_the_reference_names_the_step_of_a_crash`.

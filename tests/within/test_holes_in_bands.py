@@ -108,7 +108,8 @@ SEALED = pytest.mark.xfail(strict=False, reason="bug 5443: a forbidden call on a
     "guard",
     [
         pytest.param("if (V[6] > 0.9) return ERROR;", marks=LATE, id="a step later"),
-        pytest.param("if (V[3] > 0.9) { int dup(int); dup(2); exit(1); }", marks=SEALED, id="as perror does"),
+        pytest.param("if (V[3] > 0.9) { int dup(int); dup(2); exit(1); }", id="as perror does"),
+        pytest.param('if (V[3] > 0.9) fopen("dump", "w"), exit(1);', marks=SEALED, id="with a dump"),
     ],
 )
 def test_a_check_that_the_signal_always_passes_fails_no_run(tmp_path, guard):
@@ -118,12 +119,11 @@ def test_a_check_that_the_signal_always_passes_fails_no_run(tmp_path, guard):
     assert log.status().state == "finished", log.status().error
 
 
-@pytest.mark.xfail(strict=False, reason="bug 5444: any death of a runner passes for an open model")
-def test_the_reference_names_the_step_of_a_crash(tmp_path):
+def test_the_reference_names_the_step_of_a_crash(tmp_path):  # bug 5444
     model_of(tmp_path, guard='if (t < 0) fopen("x", "r"); if (t > 3.295) abort();')
     scenario = scenario_of(tmp_path, LOOP % "", BAND)
     with (
-        pytest.raises(Exception, match="at step 331"),
+        pytest.raises(Exception, match=r"b ended its process \(Aborted\) at step 331"),
         reference_results([scenario], tmp_path / "models", Selection()) as (result,),
     ):
         result.table()

@@ -49,8 +49,8 @@ def _compute(scratch: Path) -> None:
 
     attempts, has_stepped, given_bytes = Attempts(plan, search, note_attempt), False, 0
     attempts.last_counted_step, attempts.hang_timeout_s = last_counted_step, hang_s
-    make = preferring_runners(processes.alone, open_units, differing_builds)
-    make_pilot = preferring_runners(open_pilot, open_units, differing_builds)
+    make = preferring_runners(plan, processes.alone, open_units, differing_builds)
+    make_pilot = preferring_runners(plan, open_pilot, open_units, differing_builds)
     with pipe, second_computation(make) as second:
         try:
             for rows in run(

@@ -9,6 +9,7 @@ runner is computed as an open one from step 0, as a host would do it. The second
 runner changes a model's rows. Without that, only a probe can.
 """
 
+import signal
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -25,7 +26,7 @@ from convoy.fmi.run.unit_process import Remote
 from convoy.fmi.runner.calls import Uncontained
 from convoy.fmi.runner.channel import Died
 from convoy.reference.plain_loop import Make
-from convoy.scenario.model.plan import GroupSpec
+from convoy.scenario.model.plan import GroupSpec, Plan
 from convoy.scenario.semantics.initialisation import Care
 
 # A crash may come of the runner, and otherwise shows again outside it.
@@ -36,11 +37,17 @@ class TurnedOutOpen(Exception):
     """The scenario must begin again. Its argument is the unit's name."""
 
 
+def ended(status: int) -> str:
+    """What a model did, for an error. A signal's number is negative."""
+    return f"ended its process ({signal.strsignal(-status) if status < 0 else f'exit status {status}'})"
+
+
 class InRunner:
     """Stands for the group of one unit."""
 
-    def __init__(self, group: Group, unit: str) -> None:
-        self._group, self._unit = group, unit
+    def __init__(self, group: Group, unit: str, progress_fd: int, must_stay: bool) -> None:
+        """If it `must_stay` there, no other process can show its crash."""
+        self._group, self._unit, self._progress_fd, self._must_stay = group, unit, progress_fd, must_stay
 
     def __getattr__(self, name: str) -> Any:
         found = getattr(self._group, name)
@@ -50,7 +57,10 @@ class InRunner:
         def call(*arguments: object) -> object:
             try:
                 return method(*arguments)
-            except _UNFIT:
+            except _UNFIT as error:
+                if self._must_stay and isinstance(error, Died):
+                    step = progress.read(self._progress_fd).step
+                    raise ConvoyError(f"{self._unit} {ended(error.exit_code)} at step {step}") from None
                 raise TurnedOutOpen(self._unit) from None
             except OSError as error:
                 raise ConvoyError(f"this machine failed a call of a model: {error}") from error
@@ -80,8 +90,11 @@ def hosts_would_contain(model: Model) -> bool:
     return verdict.repeatable and verdict.images_problem is None
 
 
-def preferring_runners(make_open: Make, open_units: set[str], differing_builds: set[str]) -> Make:
+def preferring_runners(plan: Plan, make_open: Make, open_units: set[str], differing_builds: set[str]) -> Make:
     """`open_units` gets each that is found. `differing_builds` have given other rows in a runner."""
+    coupled = {
+        group.spec.units[0].name for group in plan.groups[: plan.coupled.groups if plan.coupled else 0]
+    }
 
     def make(
         spec: GroupSpec, models: list[Model], folder: Path, fd: int, care: Care, index: int
@@ -90,7 +103,7 @@ def preferring_runners(make_open: Make, open_units: set[str], differing_builds: 
         if _needs_runner(model, model.sha256 in differing_builds) and name not in open_units:
             try:
                 group = contained.ContainedGroup(spec, models, folder, fd, care, index)
-                return cast(Group, InRunner(group, name))
+                return cast(Group, InRunner(group, name, fd, bool(model.own_process) and name in coupled))
             except _UNFIT:
                 progress.leave_call(fd)
             except OSError as error:

@@ -5,7 +5,6 @@ to its process reaches the next scenario or the writers.
 """
 
 import os
-import signal
 import subprocess
 import sys
 import tempfile
@@ -31,7 +30,7 @@ from convoy.reference.child import (
     STOP_FILE,
     WARNINGS_FILE,
 )
-from convoy.reference.in_runners import hosts_would_contain
+from convoy.reference.in_runners import ended, hosts_would_contain
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.init_search import Search, Symptom
@@ -183,8 +182,7 @@ def _attempt(
         if code := trouble.error_of(status):
             raise ConvoyError(f"{plan.name}: this machine failed a call of a model: {os.strerror(code)}")
         if status or row_bytes:
-            end = signal.strsignal(-status) if status < 0 else f"exit status {status}"
-            deed = f"hung for {hang_timeout_s:g} s" if watch.hung else f"ended its process ({end})"
+            deed = f"hung for {hang_timeout_s:g} s" if watch.hung else ended(status)
             if call := watch.call():
                 search = _last_attempt(scratch)
                 kind = "hung" if watch.hung else "crashed"

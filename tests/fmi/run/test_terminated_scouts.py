@@ -11,14 +11,14 @@ from convoy.fmi.run import scouts
 from convoy.fmi.run.scout_process import ScoutProcess
 
 
-@pytest.mark.xfail(strict=False, reason="bug 5445: only SIGKILL counts as from outside")
-def test_scouts_that_get_sigterm_are_not_held_against_their_model(bench, monkeypatch):
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1])
+def test_scouts_that_get_sigterm_are_not_held_against_their_model(bench, monkeypatch, number):
     group, begin = bench.lag("plain"), ScoutProcess.begin
 
     def ended_at_once(process, window):
         os.kill(process.pid, signal.SIGSTOP)
         began = begin(process, window)
-        os.kill(process.pid, signal.SIGTERM)
+        os.kill(process.pid, number)
         os.kill(process.pid, signal.SIGCONT)
         return began
 

@@ -209,6 +209,7 @@ bool seal_calls(const Scout *scout) {
         ON_OUTPUT(lseek, allow),
         ON_OUTPUT(fstat, fail), /* stdio asks before its first write */
         ON_OUTPUT(newfstatat, fail),
+        ON_FD(dup, STDERR_FILENO, fail), /* perror then writes to stderr itself */
         WHEN(ioctl, 1, ~0u, TCGETS, fail), /* no file of a worker's is a terminal */
         ALWAYS(brk, unless_fixed),
         ALWAYS(munmap, unless_fixed),

@@ -14,6 +14,8 @@ from convoy.fmi._native import Line
 LONGEST_WAIT_S = 30.0  # for a scout that gets no core...
 PATIENCE_TIMES = 10  # ...and so many times its window's patience
 _ANY_CHILD = 0x40000000  # __WALL: a plain wait overlooks a child that sends no signal as it ends
+# The seal lets a model neither send a signal nor set a timer, so any other one has come from outside.
+_OWN_FAULTS = {signal.Signals[f"SIG{name}"] for name in ("SEGV", "BUS", "ILL", "FPE", "TRAP", "ABRT", "SYS")}
 
 
 class Ending(enum.IntEnum):
@@ -91,7 +93,7 @@ class ScoutProcess(Line):
         with suppress(ProcessLookupError, ChildProcessError):
             os.kill(self.pid, signal.SIGKILL)
             end = os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOWAIT | _ANY_CHILD)
-            return bool(end and (end.si_code, end.si_status) == (os.CLD_KILLED, signal.SIGKILL))
+            return bool(end and end.si_code == os.CLD_KILLED and end.si_status not in _OWN_FAULTS)
         return False
 
     def reap(self, wait: bool) -> float | None:

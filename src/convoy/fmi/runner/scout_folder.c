@@ -22,7 +22,7 @@ enum { SETTLED_S = 2 }; /* a file that is older shows its next change in its tim
 enum { UNKNOWN = -4096, PLAIN_FLAGS = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_APPEND | O_CLOEXEC };
 
 typedef struct {
-    char name[NAME_BYTES]; /* as "./unit-1/work/log"; empty if it has none */
+    char name[NAME_BYTES]; /* as "./unit-1/work/log", or a time zone's whole path; empty if it has none */
     struct stat found;     /* its mode is 0 while this entry is free */
     char *bytes;           /* all of them, or NULL */
     bool is_on_disk;       /* unless the real unit has changed it since */
@@ -177,6 +177,22 @@ static Path follow(const char *text) {
     return path.error = 0, path;
 }
 
+/* As `follow`, for a call that only looks. libc reads the host's time zone at a first localtime or gmtime. */
+static Path look_at(const char *text) {
+    static const char ZONES[] = "/usr/share/zoneinfo/";
+    bool is_zone = !strcmp(text, "/etc/localtime") || !strncmp(text, ZONES, sizeof ZONES - 1);
+    if (!is_zone || strlen(text) >= NAME_BYTES) return follow(text);
+    struct stat found;
+    long fd = OWN_CALL(SYS_openat, FOLDER_FD, text, O_RDONLY);
+    if (fd < 0) return (Path){errno == ENOENT ? -ENOENT : UNKNOWN};
+    File *file = !OWN_CALL(SYS_fstat, fd, &found) && S_ISREG(found.st_mode) ? with_inode(found) : NULL;
+    OWN_CALL(SYS_close, fd);
+    if (!file) return (Path){UNKNOWN};
+    strcpy(file->name, text), file->is_on_disk = true;
+    view.numbers[file - view.files] = found.st_ino; /* so that it takes none from the folder's files */
+    return (Path){0, file};
+}
+
 static long unless_plain(const Path *path) {
     return path->error ?: !path->file ? -ENOENT : S_ISREG(path->file->found.st_mode) ? 0 : UNKNOWN;
 }
@@ -267,19 +283,19 @@ static long on_descriptor(int call, Open *open, long b, long c, long d) {
 static long carry_out(int call, long a, long b, long c, long d) {
     Path path;
     switch (call) {
-    case SYS_openat: return (int)a == AT_FDCWD ? open_file(follow((char *)b), c, d) : UNKNOWN;
+    case SYS_openat: return (int)a == AT_FDCWD ? open_file((c & ~O_CLOEXEC ? follow : look_at)((char *)b), c, d) : UNKNOWN;
     case SYS_open: return open_file(follow((char *)a), b, c);
     case SYS_creat: return open_file(follow((char *)a), O_WRONLY | O_CREAT | O_TRUNC, b);
     case SYS_unlink: return remove_file(follow((char *)a));
     case SYS_rename: return rename_file(follow((char *)a), follow((char *)b));
     case SYS_mkdir: return path = follow((char *)a), create(&path, S_IFDIR | (b & 0777));
     case SYS_access: return path = follow((char *)a), b & X_OK ? UNKNOWN : path.error ?: path.file ? 0 : -ENOENT;
-    case SYS_stat: return describe_path(follow((char *)a), (void *)b);
+    case SYS_stat: return describe_path(look_at((char *)a), (void *)b);
     case SYS_close:
         if ((int)a < 0) return -EBADF;
         break;
     case SYS_newfstatat:
-        if ((int)a == AT_FDCWD) return describe_path(follow((char *)b), (void *)c);
+        if ((int)a == AT_FDCWD) return describe_path(look_at((char *)b), (void *)c);
     }
     return (unsigned)a < MOST_OPEN && view.opens[(unsigned)a].file ? on_descriptor(call, view.opens + (unsigned)a, b, c, d) : UNKNOWN;
 }
