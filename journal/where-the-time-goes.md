@@ -15,6 +15,7 @@ Each was written before its machines were started.
 | 5. Does the whole coupled night end sooner once hosts serve its hindmost runs first, and no longer take a costly model's time for lag? | Short batches said no, but their tails were other runs. One machine holds too few runs for a whole night's queues. | 256, with the same seed and shares as 4 |
 | 6. What does each row of the target come to with the last code, on a new seed? | It cannot hold them. Rows that take hours are timed by a few minutes' steady pace. | 256, and 128 for ten nights, as the targets name them |
 | 7. At 0.8.0 (6365e0a0), which way of running the night is furthest from its limit, and what is full? Does a night survive a host's death every minute, a site's loss and a power cut of all brokers, with all 400 results right? | It holds an eighth of a night, shares frames far better than 44 brokers do, and cannot lose unsynced writes. | 256, as the targets name them |
+| 8. Do the fixes of 5620 and 5627 hold in the cases that showed them: ten nights at once, and the exact night with near hosts? | Each cause was shown alone, in a loop or a simulator. One machine holds neither 5,000 copies for one agent with their brokers, nor 400 runs. | 256, as those cases had, for 20 minutes |
 
 ## The machines
 
