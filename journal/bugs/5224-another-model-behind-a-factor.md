@@ -14,7 +14,7 @@
 | Refuse everything | Nearly every file has plain parameters, so no such variant would run. |
 | **Refuse limits and factors, and take the rest** | Chosen. They are few, and stating a unit settles them for good. The rest then gave wrong inputs ([5607](5607-a-parameter-for-a-model-that-is-gone.md)), and is now refused too. |
 
-A customer's own FMU is on offer only if the batch runs it. For a build that is gone, the model's current one stands in.
+A customer's own FMU is on offer only if the batch runs it. For a build that is gone, the model's current one stood in, until [5894](5894-a-gone-pin-takes-the-new-builds-units.md).
 
 **Cost.** Those refusals. The broker decodes the former model's interface too.
 

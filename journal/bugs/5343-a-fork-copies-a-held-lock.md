@@ -1,4 +1,4 @@
-# 5343: A forked client hangs while a thread fetches a table (open)
+# 5343: A forked client hangs while a thread fetches a table
 
 **Found** by a tester of the clients.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `wire/jobs/fetch_job.py` has one `TableCache` for the process, whose lock is held during a request, and is copied so.
 
-**Fix.** None yet. A child should get a new cache.
+**Fix.** A child gets a new cache. **Cost:** it fetches a table again.
 
-**Test.** `test_the_child_gets_a_table_too`, which is expected to fail.
+**Test.** `test_the_child_gets_a_table_too`.

@@ -9,7 +9,7 @@
 | A resolution is swept | `swept_keys` had no branch for those. | It has one. |
 | A swept pattern fits a connection that has its own resolution (found while fixing) | The pattern seemed to replace it. | Only a pattern replaces a pattern. |
 
-**Not done.** The check still lists kinds of key. Those that a sweep can set and that can have a model's unit are now all there: parameters, events and resolutions. Constants must state theirs.
+**Not done.** The check still lists kinds of key. Those that a sweep can set and that can have a model's unit are now all there: parameters, events and resolutions. Constants were thought to state theirs, but see [5891](5891-units-inputs-follows-the-new-model.md).
 
 **Cost.** None.
 

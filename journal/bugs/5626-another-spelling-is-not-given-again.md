@@ -6,6 +6,6 @@
 
 **Cause.** `formers._in_use` looked at the base's key alone, and not at which key wins.
 
-**Fix.** It asks `assignment.is_swept_over`, which compares variables and not names. **Cost:** none.
+**Fix.** It asks `assignment.is_swept_over`, which compares variables and not names. **Cost:** it slowed large samples, until [5895](5895-a-large-sample-is-not-resolved-in-time.md).
 
 **Test.** `test_a_sheet_gives_a_parameter_again_in_any_letter_case`.

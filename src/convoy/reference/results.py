@@ -23,7 +23,7 @@ from convoy.fmi.sandbox import confinement
 from convoy.reference.in_runners import probed
 from convoy.reference.process import HANG_TIMEOUT_S, Counted, blocks, find_stop
 from convoy.scenario.model import own_models
-from convoy.scenario.model.definition import Former, Scenario
+from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.interface import Interface
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.resolve import formers
@@ -55,7 +55,7 @@ def reference_results(
     The runs' `date` is now, unless it is given. `note_rows` is told how many more rows a result has got.
     """
     date = date or int(time.time())
-    scenarios = [replace(each, date=date, formers=_formers_of_rows(each)) for each in scenarios]
+    scenarios = [replace(each, date=date, formers=formers.of_rows(each)) for each in scenarios]
     with tempfile.TemporaryDirectory(prefix="convoy-models-") as scratch:
         own = own_models.files(scenarios)
         names = {text: f"{_OWNER}/{own_models.model_name(path.stem, path)}" for text, path in own.items()}
@@ -148,11 +148,6 @@ def _try(models: dict[str, Model], hang_timeout_s: float, plan: Plan) -> tuple[S
 
 def _fmus_in(folder: Path) -> dict[str, Path]:
     return {f"{fmu.parent.name}/{fmu.stem}": fmu for fmu in sorted(folder.glob("*/*.[fF][mM][uU]"))}
-
-
-def _formers_of_rows(scenario: Scenario) -> tuple[Former, ...]:
-    """Nothing is judged here, so a limit does not need the model that it was written for."""
-    return tuple(each for each in scenario.formers if each.section not in formers.JUDGED)
 
 
 def _former_models(

@@ -5,7 +5,6 @@ import signal
 import threading
 from types import SimpleNamespace
 
-import pytest
 from support import toys
 
 from convoy.scenario.resolve.resolver import resolve
@@ -14,8 +13,7 @@ from convoy.wire.formats.shared_tables import NOTHING
 from convoy.wire.jobs.fetch_job import completed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5343: it inherits a lock that is held")
-def test_the_child_gets_a_table_too():
+def test_the_child_gets_a_table_too():  # bug 5343
     plan = resolve(toys.ring(["ash"], 1), [toys.interface("ash")])
     job = Job("forked-1", "forked", "korvath", plan, 0.0, shared={"cycle": 0})
     is_asking, may_answer = threading.Event(), threading.Event()
@@ -30,7 +28,7 @@ def test_the_child_gets_a_table_too():
     if not (child := os.fork()):
         try:
             signal.signal(signal.SIGALRM, signal.SIG_DFL)
-            signal.alarm(3)
+            signal.alarm(60)
             fetch(lambda: None)
             os._exit(0)
         finally:

@@ -3,6 +3,7 @@
 from contextlib import nullcontext
 
 import pytest
+from msgspec.structs import replace
 from support import tiny
 from support.scenario import interface
 
@@ -11,6 +12,7 @@ from convoy.errors import Refused
 from convoy.reference.results import reference_results
 from convoy.scenario.model.interface import Variable
 from convoy.scenario.read.file import load_all
+from convoy.scenario.resolve import formers
 from convoy.scenario.resolve.cases import Cases
 from convoy.scenario.resolve.resolver import resolve_all
 
@@ -214,6 +216,104 @@ def test_a_sheet_gives_a_parameter_again_in_any_letter_case(plans, tmp_path, as_
     (tmp_path / "cases.csv").write_text("name,p.Most [W]\nhigh,6000\nhigher,7000\n")
     variant = 'units.p.model = "ash/new"\nsweep.cases = "cases.csv"'
     assert plans("units.p.parameters.most = 5", variant, as_a_broker=as_a_broker)
+
+
+MODEL_SWEEPS = {  # how a sweep names p's model, and how `--set` names another
+    'sweep.grid.p.model = ["ash/old"]': 'sweep.grid.p.model=["ash/{0}"]',
+    'sweep.cases = "old.csv"': "sweep.cases={1}/{0}.csv",
+    'sweep.sample = { count = 1, seed = 1, draw.p.model = { distribution = "choice", values = ["ash/old"] }}':
+        'sweep.sample.draw.p.model.values=["ash/{0}"]',
+}  # fmt: skip
+
+
+@pytest.mark.parametrize("as_a_broker", [False, True])
+@pytest.mark.parametrize("own", ["new", "gone"])
+@pytest.mark.parametrize("swept", MODEL_SWEEPS)
+@pytest.mark.parametrize("number", ["sweep.grid.p.most = [2]", "units.p.parameters.most = 2"])
+def test_a_number_is_for_the_models_that_its_sweep_named(plans, tmp_path, number, swept, own, as_a_broker):
+    def read(*sets):  # bug 5890
+        return plans("", f'units.p.model = "ash/{own}"\n{swept}\n{number}', *sets, as_a_broker=as_a_broker)
+
+    for name in "old", "alike", "new":
+        (tmp_path / f"{name}.csv").write_text(f"name,p.model\n{name},ash/{name}\n")
+    alike, new = (MODEL_SWEEPS[swept].format(name, tmp_path) for name in ("alike", "new"))
+    assert read("stop=8") and read("sweep.grid.stop=[8]") and read(alike) and read(new, number)
+    with pytest.raises(Refused, match=r'written for p\.most, in "kW"'):
+        read(new)
+
+
+def test_a_case_is_compared_with_those_that_are_most_like_it(plans, tmp_path):  # bug 5890
+    (tmp_path / "cases.csv").write_text("name,p.model,p.most\nusual,,2\nother,ash/new,2000\n")
+    sheet = 'sweep = { cases = "cases.csv", units = "inputs" }'
+    assert plans("", sheet, "sweep.grid.stop=[8]", "units.p.model=ash/alike")
+    with pytest.raises(Refused, match=r"line 2.*written for"):
+        plans("", sheet, "units.p.model=ash/new")
+    with pytest.raises(Refused, match="written for"):
+        plans("", 'sweep.grid = { p.model = ["ash/new"], p.most = [2] }', "remove=sweep.grid.p.model")
+
+
+TABLE = 'tables.c = { file = "c.csv", units = "inputs" }\n'
+FED, COMPARED = WIRE.format("c.x", "p.load", ""), 'checks.k = { signal = "p.p", minus = "c.x", max = "1 W" }'
+SHEET = 'sweep = { cases = "cases.csv", units = "inputs" }'
+AS_INPUTS = [  # a base, its variant, and how `--set` gives the numbers again
+    (TABLE + FED, "", "tables.c.units=inputs"),
+    (TABLE + COMPARED, "", "tables.c.units=inputs"),
+    (TABLE + FED, 'sweep.grid.c.file = ["c.csv"]', "tables.c.units=inputs"),
+    ('constants.g = 5\nunits.p.parameters.most = "constants.g"', SHEET, "sweep.units=inputs"),
+    ("constants.g = 5\n" + WIRE.format("constants.g", "p.load", ""), SHEET, "sweep.units=inputs"),
+]
+
+
+@pytest.mark.parametrize("as_a_broker", [False, True])
+@pytest.mark.parametrize(("base", "variant", "again"), AS_INPUTS)
+def test_numbers_in_their_inputs_unit_stay_with_it(plans, tmp_path, base, variant, again, as_a_broker):
+    def read(*sets):  # bug 5891
+        return plans(base, variant, *sets, as_a_broker=as_a_broker)
+
+    (tmp_path / "c.csv").write_text("time [s],x\n0,5\n9,5\n")
+    (tmp_path / "cases.csv").write_text("name,constants.g\nhigh,6\n")
+    assert read("units.p.model=ash/alike") and read("units.p.model=ash/new", again)
+    with pytest.raises(Refused, match="written for"):
+        read("units.p.model=ash/new")
+
+
+def test_a_variant_may_name_a_model_with_its_own_tables(plans, tmp_path):  # bug 5891
+    (tmp_path / "c.csv").write_text("time [s],x\n0,5\n9,5\n")
+    for files in 'tables.c.file = "c.csv"', 'sweep.grid.c.file = ["c.csv"]':
+        assert plans(TABLE + FED, f'units.p.model = "ash/new"\n{files}')
+
+
+def test_only_the_last_pattern_that_fits_gives_a_resolution(plans):  # bug 5892
+    base = """resolutions = { "*.load" = 0.1, "p.load" = 0.5 }
+    connections = [
+        { from = "a.heat", to = "p.load", convert = true },
+        { from = "p.heat", to = "a.load", convert = true },
+    ]"""
+    swept = 'sweep.grid.resolutions."*.load" = [0.2]'
+    with pytest.raises(Refused, match="written for"):
+        plans(base, f'units.p.model = "ash/new"\n{swept}')
+    assert plans(base, swept, "units.p.model=ash/new", 'resolutions."p.load"=500')
+
+
+def test_an_input_with_no_unit_needs_a_factor_once_its_source_is_gone(plans):  # bug 5893
+    base, swap = WIRE.format("p.p", "q.u", "") + '\nunits.q.model = "ash/alike"', "units.p.model=ash/new"
+    with pytest.raises(Refused, match="of ash/old, which is not on offer"):
+        plans(base, 'remove = ["units.a"]', swap, models=PACKS[1:])
+    assert plans(base, 'remove = ["units.a"]', swap, 'connections."q.u".factor=1', models=PACKS[1:])
+
+
+def test_no_other_build_stands_in_for_a_pin_that_is_gone(plans):  # bug 5894
+    base, models = 'units.p.version = "1"\nunits.p.parameters.most = 5', [replace(PACKS[0], version="2")]
+    with pytest.raises(Refused, match='of ash/old "1", which is not on offer'):
+        plans(base, 'units.p.version = "2"', models=models)
+    assert plans(base, 'units.p = { version = "2", parameters.most = 5 }', models=models)
+
+
+@pytest.mark.parametrize("value", ['"5 kW"', "0"])
+def test_no_case_searches_its_sweep_for_a_value_that_suits_any_model(plans, monkeypatch, value):  # bug 5895
+    monkeypatch.setattr(formers, "is_swept_over", lambda *_: pytest.fail("searched"))
+    variant = 'units.p.model = "ash/new"\nsweep.grid.a.most = [1, 2, 3]'
+    assert plans(f"units.p.parameters.most = {value}", variant, as_a_broker=True)
 
 
 def test_the_reference_needs_no_replaced_model_for_a_limit(tmp_path):  # bug 5604

@@ -186,7 +186,9 @@ class End(Struct, frozen=True, array_like=True):
 
 
 SWEPT, SWEPT_EVENTS = "sweep", "sweep.events"  # a `Former`'s section, for a sweep's parameters and events
-PATTERN = "pattern"  # its key, for a resolution of `[resolutions]`. A sweep's has SWEPT
+PATTERN = "pattern"  # its key, for a resolution of `[resolutions]`. A sweep's is SWEPT, a dot and the pattern
+COLUMNS, SWEPT_COLUMNS = "columns", "sweep.columns"
+"""Its section for `units = "inputs"`. Its key is then the column, and its name the signal that this meets."""
 
 
 class Former(Struct, frozen=True, array_like=True):

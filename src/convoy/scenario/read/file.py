@@ -77,7 +77,7 @@ def _load(
         vehicle = Vehicle(layers, vehicle_path, tables_read)
     file, cases = layers[-1].file, [Case(name, str(path), ())]
     if file.sweep is not None:
-        keys = sweep.Keys(file.units, file.tables, vehicle.constants, [e.name for e in file.events if e.name])
+        keys = file.sweep_keys()
         # A fault may lie in the case or in the vehicle, so a message names both.
         cases = [
             c
@@ -93,6 +93,8 @@ def _load(
         vehicle.file_labels = _file_labels(
             {s.value for c in cases for s in c.settings if s.key.kind == "file"}
         )
+    if changes:
+        vehicle.recall_models(cases, path)
     scenarios = [vehicle.scenario(case) for case in cases]
     if file.sweep is not None:
         vehicle.require_one_unit(scenarios)

@@ -4,13 +4,21 @@ A `range` is right for one sheet, and a `factor` or a plain limit for one unit o
 replace that sheet or that unit, and leave the key as it was.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
 from convoy.errors import Refused
 from convoy.scenario.model import patterns, raw_values
-from convoy.scenario.model.definition import CONSTANTS, PATTERN, SWEPT, SWEPT_EVENTS, Wire
+from convoy.scenario.model.definition import (
+    COLUMNS,
+    CONSTANTS,
+    PATTERN,
+    SWEPT,
+    SWEPT_COLUMNS,
+    SWEPT_EVENTS,
+    Wire,
+)
 from convoy.scenario.model.rules import Check, Figure
 from convoy.scenario.read import sampling, sweep
 from convoy.scenario.read.overlay import Key
@@ -30,9 +38,10 @@ class Written(NamedTuple):
 
 
 def plain_keys(layers: Sequence[Layer]) -> Iterator[Written]:
-    """Connections that do not convert, resolutions, and limits, parameters and events' values."""
+    """Connections that do not convert, resolutions, columns, and limits, parameters and events' values."""
     file = layers[-1].file
     yield from _resolutions(layers)
+    yield from _columns(layers)
     for wire, old, source in wires(layers):
         yield Written(("connections", wire.key, ""), (wire.source, wire.target), old, (source, wire.target))
     for section in ("checks", "figures", "stops"):
@@ -56,10 +65,15 @@ def plain_keys(layers: Sequence[Layer]) -> Iterator[Written]:
         yield Written(("events", event.name or str(number), key), (event.input,), old, (was,))
 
 
-def swept_keys(layers: Sequence[Layer], keys: Iterable[sweep.Key], meanings: sweep.Keys) -> Iterator[Written]:
+def swept_keys(
+    layers: Sequence[Layer], keys: Collection[sweep.Key], meanings: sweep.Keys
+) -> Iterator[Written]:
     """Those of a sweep's keys that lie under the last layer, which is `--set`, and may state no unit."""
     old, file = layers[-2].file, layers[-1].file
     then, now = ({each.name: each.input for each in layer.events} for layer in (old, file))
+    kept = _meetings(old).keys() & (meetings := _meetings(file))
+    met = [each for each in meetings if each in kept]
+    followers = [u for u in _followers(file) if not layers[-1].gives(("units", u[0], "parameters", u[1]))]
     for kind, owner, name in _not_given(layers[-1], keys, meanings):
         event, _, key = name.rpartition(".")
         if kind == "parameter":
@@ -69,7 +83,45 @@ def swept_keys(layers: Sequence[Layer], keys: Iterable[sweep.Key], meanings: swe
         elif kind == "resolution":
             for wire in file.connections:
                 if patterns.fits(wire.target, [name]) and not _own_resolution(file, wire):
-                    yield Written(("resolutions", wire.key, SWEPT), (wire.target,), old, (wire.target,))
+                    yield Written(
+                        ("resolutions", wire.key, f"{SWEPT}.{name}"), (wire.target,), old, (wire.target,)
+                    )
+        elif kind == "constant" or (kind == "file" and _is_as_inputs(layers[-1], owner)):
+            for column, signal in met:
+                if column == f"{owner}.{name}" or (kind == "file" and column.startswith(f"{owner}.")):
+                    yield Written((SWEPT_COLUMNS, signal, column), (signal,), old, (signal,))
+            for unit, key in (use[:2] for use in followers if use[2] == f"{owner}.{name}"):
+                if sweep.Key("parameter", unit, key) not in keys:
+                    yield Written((SWEPT, unit, key), (f"{unit}.{key}",), old, (f"{unit}.{key}",))
+
+
+def _is_as_inputs(layer: Layer, table: str) -> bool:
+    """Whether it inherits `units = "inputs"`."""
+    return layer.file.tables[table].units == "inputs" and not layer.gives(("tables", table, "units"))
+
+
+def _columns(layers: Sequence[Layer]) -> Iterator[Written]:
+    """With `units = "inputs"`, a column is in the unit of what it met when its table was last described."""
+    writers: dict[tuple[str, str], VehicleFile] = {}
+    for layer in layers:
+        before, writers = writers, {}
+        for use in _meetings(layer.file):
+            if (table := use[0].partition(".")[0]) in layer.file.tables:
+                is_given = any(layer.gives(("tables", table, key)) for key in ("file", "sheet"))
+                is_kept = use in before and _is_as_inputs(layer, table) and not is_given
+                writers[use] = before[use] if is_kept else layer.file
+    for (column, signal), old in writers.items():
+        yield Written((COLUMNS, signal, column), (signal,), old, (signal,))
+
+
+def _meetings(file: VehicleFile) -> dict[tuple[str, str], None]:
+    """Each column or constant, with a unit's signal that it feeds as it is, or is compared with."""
+    pairs = [(w.source, w.target) for w in file.connections if not (w.convert or w.has_factor)]
+    rules: list[Check | Figure] = [*file.checks.values(), *file.figures.values()]
+    pairs += [pair for r in rules if r.minus for pair in ((r.signal, r.minus), (r.minus, r.signal))]
+    return dict.fromkeys(
+        pair for pair in pairs if [each.partition(".")[0] in file.units for each in pair] == [False, True]
+    )
 
 
 def _not_given(layer: Layer, keys: Iterable[sweep.Key], meanings: sweep.Keys) -> Iterator[sweep.Key]:

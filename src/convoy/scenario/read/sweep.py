@@ -6,6 +6,7 @@ import os
 import re
 from collections import Counter
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 from pathlib import Path, PurePosixPath
 from typing import Any, Literal, NamedTuple
 
@@ -29,7 +30,8 @@ from convoy.text import quoted, suggestion
 _TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
 _RESOLUTIONS = "resolutions"
 EVENT_KEYS = ("at", "until", "set", "add")
-_TEXT_KINDS = ("model", "version", "file", "unit")
+MODEL_KINDS = ("model", "version")
+_TEXT_KINDS = (*MODEL_KINDS, "file", "unit")
 _FORMULAS_ERROR = re.compile(r"#N/[ABD]|#NV|#[¡¿]?[A-ZÄÖÜ/0]{3,12}[!?]|Err:\d{3}")  # in several languages
 _TABLE_SUFFIXES = (".csv", ".tsv", ".txt", ".xlsx", ".xlsm", ".mf4", ".mdf", ".dat", ".mat")
 
@@ -195,6 +197,29 @@ def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
             whole_name = case_names.shortened("_".join([row.name, *words]))
             found.append(Case(whole_name, origin, settings, *row[3:]))
     return found
+
+
+def model_choices(entry: SweepEntry, keys: Keys, path: Path) -> list[tuple[Setting, ...]]:
+    """The models and versions that its cases may set. It has been changed, so a part may be unreadable."""
+    parts: list[list[tuple[Setting, ...]]] = []
+    listed: dict[str, Any] = {}
+    with suppress(Refused):
+        if entry.cases:
+            parts.append(models_of(_rows(entry.cases, entry, keys, "")))
+    with suppress(Refused):
+        listed |= raw_values.flattened(entry.grid)
+        draws = sampling.distributions(entry.sample.draw) if entry.sample else {}
+        listed |= {text: each.values for text, each in draws.items()}
+    for text, values in listed.items():
+        if (key := keys.find(text)) and key.kind in MODEL_KINDS and isinstance(values, list) and values:
+            with suppress(Refused):
+                parts.append([(_setting(key, value, path),) for value in values])
+    return [sum(each, ()) for each in itertools.islice(itertools.product(*parts), limits.SCENARIOS)]
+
+
+def models_of(cases: Iterable[Case]) -> list[tuple[Setting, ...]]:
+    """Each choice of models and versions among them."""
+    return list(dict.fromkeys(tuple(s for s in c.settings if s.key.kind in MODEL_KINDS) for c in cases))
 
 
 def _draws(

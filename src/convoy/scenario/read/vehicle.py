@@ -12,9 +12,11 @@ from msgspec.structs import replace
 from convoy.errors import Refused
 from convoy.scenario.model import elements, limits, own_models, patterns, raw_values, tuning, validation
 from convoy.scenario.model.definition import (
+    COLUMNS,
     CONSTANTS,
     PATTERN,
     SWEPT,
+    SWEPT_COLUMNS,
     SWEPT_EVENTS,
     End,
     Former,
@@ -27,7 +29,7 @@ from convoy.scenario.model.definition import (
 )
 from convoy.scenario.model.rules import Rules
 from convoy.scenario.quantities import connectors
-from convoy.scenario.read import inherited, reach, replaced_fmus, table_file
+from convoy.scenario.read import inherited, layer_models, reach, replaced_fmus, sweep, table_file
 from convoy.scenario.read.sweep import Case, Key, Keys, Setting
 from convoy.scenario.read.tables.entry import TableEntry, by_name
 from convoy.scenario.read.vehicle_file import Layer, VehicleFile, require_same_delays
@@ -53,6 +55,7 @@ class Vehicle:
         self._inherited = [each for each in plain if each.writer is not file]
         self._formers: dict[str, tuple[Former, ...]] = {}  # by the models that a case names
         self._layers = layers
+        self._models = {id(each.file): layer_models.LayerModels(each.file) for each in layers[:-1]}
         self._units_in_fmu = cache(replaced_fmus.units_in)
         self.overlaid: tuple[str, ...] = ()  # see `Scenario`
         self._tables_read = tables_read
@@ -102,6 +105,16 @@ class Vehicle:
         keys = dict.fromkeys(setting.key for case in cases for setting in case.settings)
         self._inherited += inherited.swept_keys(self._layers, keys, meanings)
 
+    def recall_models(self, cases: Sequence[Case], path: Path) -> None:
+        """Call it before `scenario`, if the last layer is `--set`, which may have changed the sweep too."""
+        old = self._layers[-2].file
+        if old.sweep and old.sweep == self._file.sweep and old.units.keys() == self._units.keys():
+            self._models[id(old)] = layer_models.LayerModels(old, sweep.models_of(cases))
+        elif old.sweep:
+            with at(f"{path}: {CONSTANTS}"):
+                choices = sweep.model_choices(old.sweep, old.sweep_keys(), path)
+            self._models[id(old)] = layer_models.LayerModels(old, choices)
+
     def scenario(self, case: Case) -> Scenario:
         """Cases that differ only in parameters share the rest, which is built and checked once."""
         others = tuple(setting for setting in case.settings if setting.key.kind != "parameter")
@@ -135,13 +148,11 @@ class Vehicle:
     def _without_parameters(self, case: Case) -> Scenario:
         file = self._file
         times_s = {"step": file.step, "stop": file.stop}
-        units, entries, constants = dict(self._units), dict(file.tables), dict(self.constants)
+        named = layer_models.swept(self._units, case.settings)
+        units, entries, constants = self._units | named, dict(file.tables), dict(self.constants)
         as_inputs = []
         events, resolutions = file.events_in(case), file.resolutions_in(case)
-        # Models come first, so that a case's own pin outlasts its change of model.
-        for (kind, owner, parameter), value, spelled, unstated in sorted(
-            case.settings, key=lambda setting: setting.key.kind != "model"
-        ):
+        for (kind, owner, parameter), value, spelled, unstated in case.settings:
             if kind in times_s:
                 times_s[kind] = value
             elif kind == "constant":
@@ -157,10 +168,6 @@ class Vehicle:
                 entries[owner] = replace(
                     entries[owner], units=by_name(entries[owner].units) | {column: value}
                 )
-            elif kind == "version":
-                units[owner] = replace(units[owner], version=value)
-            elif kind == "model" and value != units[owner].model:  # a pin belongs to its model
-                units[owner] = replace(units[owner], model=value, version=None)
         with at(case.origin):
             require_same_delays(file, times_s["step"])
             tables = {name: self._table(name, entry, times_s["step"]) for name, entry in entries.items()}
@@ -198,7 +205,7 @@ class Vehicle:
                 start_from=file.start_from,
                 save_at=file.save_at,
                 vehicle_units=self._changed_units(tables),
-                formers=self._formers_in(case, units),
+                formers=self._formers_in(case, units, named, list(resolutions)),
                 overlaid=self.overlaid,
             )
             validation.check(scenario)
@@ -220,23 +227,20 @@ class Vehicle:
                         changed[f"{name}.{column}"] = own or ""
         return changed
 
-    def _formers_in(self, case: Case, units: dict[str, Unit]) -> tuple[Former, ...]:
-        swept = {s.key.owner: units[s.key.owner] for s in case.settings if s.key.kind in ("model", "version")}
-        if (key := repr([End.of(name, swept) for name in swept])) not in self._formers:
-            self._formers[key] = tuple(self._find_formers(units, swept))
-        events = {s.key.parameter for s in case.settings if s.key.kind == "event"}
-        rounded = [s.key.parameter for s in case.settings if s.key.kind == "resolution"]
-        return tuple(each for each in self._formers[key] if _is_in_force(each, events, rounded))
+    def _formers_in(
+        self, case: Case, units: dict[str, Unit], named: dict[str, Unit], rounding: list[str]
+    ) -> tuple[Former, ...]:
+        """The case names the models of some units. `rounding` has its patterns of resolutions, in order."""
+        if (key := repr([End.of(name, named) for name in named])) not in self._formers:
+            self._formers[key] = tuple(self._find_formers(units, named))
+        swept = {setting.key for setting in case.settings}
+        return tuple(each for each in self._formers[key] if _is_in_force(each, swept, rounding))
 
-    def _find_formers(self, units: dict[str, Unit], swept: dict[str, Unit]) -> Iterator[Former]:
-        """A key that was written with the sweep, or after it, is meant for the sweep's models."""
-        by_writer: dict[int, dict[str, Unit]] = {}
+    def _find_formers(self, units: dict[str, Unit], named: dict[str, Unit]) -> Iterator[Former]:
         for place, signals, old, then in self._inherited:
-            if (before := by_writer.get(id(old))) is None:
-                before = {name: Unit(each.model, version=each.version) for name, each in old.units.items()}
-                before = by_writer[id(old)] = before | (swept if old.sweep == self._file.sweep else {})
-            if [End.of(each, before) for each in then] != [End.of(each, units) for each in signals]:
-                yield Former(*place, tuple(self._end_in(old, each, before, units) for each in then))
+            for before in self._models[id(old)].nearest(then, units, named):
+                if [End.of(each, before) for each in then] != [End.of(each, units) for each in signals]:
+                    yield Former(*place, tuple(self._end_in(old, each, before, units) for each in then))
 
     def _end_in(self, old: VehicleFile, signal: str, before: dict[str, Unit], now: dict[str, Unit]) -> End:
         end = End.of(signal, before, self._unit_in(old, signal))
@@ -308,13 +312,19 @@ class Vehicle:
         return self._tables_read[key]
 
 
-def _is_in_force(former: Former, swept_events: set[str], swept_patterns: list[str]) -> bool:
+def _is_in_force(former: Former, swept: set[Key], rounding: list[str]) -> bool:
     """A value is either the sweep's or the vehicle's. For a parameter, its `Origin` tells which."""
-    if former.section == "resolutions" and former.key in (PATTERN, SWEPT):
-        return patterns.fits(former.ends[0].signal, swept_patterns) == (former.key == SWEPT)
-    if former.section not in ("events", SWEPT_EVENTS):
-        return True
-    return (f"{former.name}.{former.key}" in swept_events) == (former.section == SWEPT_EVENTS)
+    section, name, key = former.section, former.name, former.key
+    if section == "resolutions" and key.partition(".")[0] in (PATTERN, SWEPT):
+        last = next((each for each in reversed(rounding) if patterns.fits(former.ends[0].signal, [each])), "")
+        return key == (f"{SWEPT}.{last}" if Key("resolution", section, last) in swept else PATTERN)
+    if section in ("events", SWEPT_EVENTS):
+        return (Key("event", "events", f"{name}.{key}") in swept) == (section == SWEPT_EVENTS)
+    if section in (COLUMNS, SWEPT_COLUMNS):
+        table, _, column = key.partition(".")
+        is_swept = Key("file", table) in swept or Key("constant", table, column) in swept
+        return is_swept == (section == SWEPT_COLUMNS)
+    return True
 
 
 def _with_parameters(common: dict[str, Unit], settings: Iterable[Setting]) -> dict[str, Unit]:

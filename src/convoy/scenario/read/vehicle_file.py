@@ -23,7 +23,7 @@ from convoy.scenario.model.tuning import Tuning
 from convoy.scenario.model.within import Within
 from convoy.scenario.quantities import connectors
 from convoy.scenario.read import overlay, sums, sweep
-from convoy.scenario.read.sweep import Case, SweepEntry
+from convoy.scenario.read.sweep import Case, Keys, SweepEntry
 from convoy.scenario.read.tables.entry import TableEntry
 from convoy.text import quoted
 
@@ -80,6 +80,10 @@ class VehicleFile(Struct):
     stops: dict[str, Check] = {}
     start_from: StartFrom | None = None
     save_at: tuple[float, ...] = ()
+
+    def sweep_keys(self) -> Keys:
+        constants, events = raw_values.flattened(self.constants), [e.name for e in self.events if e.name]
+        return Keys(self.units, self.tables, constants, events)
 
     def events_in(self, case: Case) -> tuple[Event, ...]:
         swept = {each.key.parameter: each.value for each in case.settings if each.key.kind == "event"}

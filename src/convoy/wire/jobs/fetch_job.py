@@ -1,5 +1,6 @@
 """Asking the brokers for a run's job, from blocking code."""
 
+import os
 from typing import Any, Protocol, TypeVar
 
 from convoy import capabilities
@@ -10,6 +11,8 @@ from convoy.wire.messages.requests import GetJob, GetTable, Reply, RunJob, Share
 R = TypeVar("R", bound=Reply)
 
 _tables = TableCache()  # users may share it: only a job that a broker has given out leads to a table
+if hasattr(os, "register_at_fork"):  # a child lacks the thread that may hold its locks
+    os.register_at_fork(after_in_child=_tables.__init__)  # type: ignore[misc]
 
 
 class Asking(Protocol):
