@@ -19,20 +19,23 @@ If the first of those gives another row, all unsaved rows are taken back, as a b
 | Choice | Taken | Not taken |
 | --- | --- | --- |
 | What the log has | The step up to which rows are held. A new master meets the opening again by itself. | The opening. It may have come of a scout's wrong row, and would need undoing. |
-| What earlier groups must have done | Taken step k once. | Twice, as before a failure. That made 12 openings take 41 s. |
+| What other groups must have done | Earlier ones have taken step k, and two copies have given all that feeds the unit. | One copy's word. A faulty host's row then turned its reader open for good ([5902](bugs/5902-a-wrong-row-turned-its-reader-open.md)). |
 | A run that stands at k - 1 | It does not count as computed. | Treating it like a failing run. Groups with one seat would give it to their second copies. |
 | A replay that differs | No vote. The rows have none. | A vote, which takes a third replay, can bar a sound host, and is allowed only once for a step. |
 | Replaying before the others have come | No. | It would overlap the waits. But a stop may fire on one clock alone, so the master would have to undo a clock as well as rows. |
 
 ## What it costs
 
-| On a fleet, with 60 ms round trips | Counted at once | Kept in memory | Now |
-| --- | --- | --- | --- |
-| A chain of 16 that turn open at step 50 | 11 s | 37 s | 16 s |
-| 12 readers of a loop that do so at step 4,000 | 15 s | 41 s | 18 s |
+| On a fleet, with 60 ms round trips | Counted at once | Kept in memory | Drafts, on one copy's word | Now |
+| --- | --- | --- | --- | --- |
+| A chain of 16 that turn open at step 50 | 11 s | 37 s | 16 s | 47 s |
+| 12 readers of a loop that do so at step 4,000 | 15 s | 41 s | 18 s | 38 s |
 
-Each figure is one run. Groups that turn open replay one after another, since each may fail in a step before the next one's opening. And no row is saved from when an opening is met until the slowest unit has reached it.
+Each figure is one run, and the last two were on far more crowded cores. Each hop of a chain waits for an open model's second copy, which is a second or two behind. We took that over wrong rows.
+Groups that turn open replay one after another, since each may fail in a step before the next one's opening. And no row is saved from when an opening is met until the slowest unit has reached it.
 
 ## What is left
 
 Rows that were saved before any copy met the opening cannot be taken back. If the new clock changes one, the run fails and says so. Only saving nothing before the last step would avoid that.
+
+An opening can still come of a host's error in the unit's own group, or in a producer that may have only one instance. Neither has a second copy's word by then.

@@ -6,6 +6,8 @@
 
 **Cause.** A deferred opening is a failure, and `ExactRun.failure` gives one at a time. Each took the whole run back, or waited for the replays of all earlier groups.
 
+**Since then** [every opening waits](../when-an-opening-counts.md), so groups take turns again, though none begins another again.
+
 **Fix.** That of [5582](5582-an-opening-beside-a-slow-unit.md): in a run with no stop, each group replays at once, and alone.
 
 **Test.** `test_an_opening_begins_no_other_group_again`.

@@ -320,6 +320,29 @@ def test_only_the_order_of_steps_decides_the_clock(monkeypatch, seed):  # bugs 5
     assert "gave other rows" not in " ".join(night.log.status().notes)
 
 
+def test_a_wrong_row_turns_no_reader_open(monkeypatch):  # bug 5902
+    shape, erred = replace(RING, connections=RING.connections[:1]), []
+
+    def opens_if_misled(group):
+        if erred and not saved_places(night.log).attempt:
+            opens(group)
+
+    night = Night(monkeypatch, opens_if_misled, shape, deed_step=251, wrong_step=WRONG_EARLY)
+
+    def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
+        if group.spec.units[0].name == "u0" and (not erred or group is erred[0]):
+            erred[:], group.flaw = [group], lambda what, step: step == 250
+        elif group.spec.units[0].name == "u0":
+            count = 1  # so its second copy lags
+        return advance(group, inputs, count, *more)
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+    for host in night.world.hosts.values():
+        host.slice_s = 0.1 if host.config.supplier == "ash" else host.slice_s
+    assert night.end() == ("finished", toys.lockstep(shape))
+    assert saved_places(night.log).attempt and not night.times_s
+
+
 def test_a_stop_that_only_a_wrong_row_meets_releases_no_row(monkeypatch):  # bug 5903
     rows, erred = rows_outside_a_runner(monkeypatch, CHAIN), []
     night = Night(monkeypatch, opens, replace(CHAIN, stops={"never": Check(signal="u0.switch", max=2)}),

@@ -5,7 +5,7 @@ run's clock. Otherwise the unit replays on its host's, and no earlier copy's wor
 Until that is known, rows go to the log only as drafts. See journal/a-units-clock-is-recorded.md.
 """
 
-from convoy.master.copies.copy import Copy
+from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.mishaps import Mishap
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.supervisor import CopySupervisor
@@ -60,8 +60,20 @@ class Openings:
             self._record.held_step = 0
             self._supervisor.note_change()
 
+    def _upstream(self, group: int) -> list[Slot]:
+        """The groups whose rows reach that one."""
+        slots, found, due = self._roster.slots, set[int](), [group]
+        while due:
+            producers = {each.producer for each in slots[due.pop()].marks.group.sources}
+            due += (news := {index for index in producers - found if index < len(slots)})
+            found |= news
+        return [slots[index] for index in found]
+
     def count(self, opening: Failure) -> None:
-        """The run has reached it."""
+        """Once the run has reached it, and no wrong row can be its cause. A lone group's has no check."""
+        upstream = (slot.marks for slot in self._upstream(opening.group) if not slot.is_alone)
+        if any(marks.agreed < self._exact.read_step(marks) for marks in upstream):
+            return
         slot = self._roster.slots[opening.group]
         slot.note_open(*self._pending.pop(opening.group))
         self._exact.retract(opening)
