@@ -29,9 +29,9 @@ If the first of those gives another row, all unsaved rows are taken back, as a b
 | On a fleet, with 60 ms round trips | Counted at once | Kept in memory | Drafts, on one copy's word | Now |
 | --- | --- | --- | --- | --- |
 | A chain of 16 that turn open at step 50 | 11 s | 37 s | 16 s | 47 s |
-| 12 readers of a loop that do so at step 4,000 | 15 s | 41 s | 18 s | 38 s |
+| A chain of 12, behind a loop, that do so at step 4,000 | 15 s | 41 s | 18 s | 38 s |
 
-Each figure is one run, and the last two were on far more crowded cores. Each hop of a chain waits for an open model's second copy, which is a second or two behind. We took that over wrong rows.
+Each figure is one run, beside other work. Each hop of a chain waits for an open model's second copy, which is a second or two behind. We took that over wrong rows.
 Groups that turn open replay one after another, since each may fail in a step before the next one's opening. And no row is saved from when an opening is met until the slowest unit has reached it.
 
 ## What is left
