@@ -15,15 +15,17 @@ from support.fmus import build as build_quirk
 from support.net import Keys, Recorder
 
 from convoy.cli.main import main
-from convoy.errors import Refused
+from convoy.errors import Refused, Unavailable
 from convoy.examples.build import build
-from convoy.host.commands import check
+from convoy.host.commands import check, leaving
 from convoy.host.commands.joining import Answers, join
+from convoy.host.links.brokers import BrokerBook, BrokerFile
 from convoy.host.owner import config, status_file
 from convoy.host.owner.access_log import AccessLog
 from convoy.wire.link.enrolment import Invitation
 from convoy.wire.link.server import listen
 from convoy.wire.messages.access_policy import Terms
+from convoy.wire.messages.hosting import Brokers
 from convoy.wire.trust.revocation import Holder
 
 HOST_TOML = """
@@ -192,6 +194,28 @@ def test_check_does_not_dial_while_the_agent_runs(write, tmp_path):
         settings, status_file.Report(pid=os.getpid(), units=0, draining=False, brokers={"broker-1": None})
     )
     assert asyncio.run(check.network(settings, []))[-1] == ("ok", "broker-1", "the agent is connected")
+
+
+def test_check_and_leave_dial_the_learnt_brokers_that_the_agent_may(write, tmp_path, monkeypatch):  # bug 5866
+    settings, vetted = write(), {}
+    Keys(tmp_path).issue("host", "voltcell-1", "voltcell")
+    book = BrokerBook(settings.brokers)
+    file = BrokerFile(book, settings.load_credentials())
+    book.hear("new", Brokers((0, 1, 1), {"new": "new:1"}, True))
+    asyncio.run(file.save())
+
+    async def dial(name, *rest):
+        vetted[name] = rest[-1].vet is not None
+        raise Unavailable(f"{name} is down")
+
+    monkeypatch.setattr(check, "dial", dial)
+    monkeypatch.setattr(leaving, "dial", dial)
+    verdicts = {each.subject: each.verdict for each in asyncio.run(check.network(settings, []))}
+    assert (verdicts["broker-1"], verdicts["new"]) == ("note", "problem")
+    assert (vetted.pop("broker-1"), vetted.pop("new")) == (False, True)
+    with pytest.raises(Unavailable, match="new is down"):
+        asyncio.run(leaving.leave(settings))
+    assert vetted == {"broker-1": False, "new": True}
 
 
 def test_status_shows_scout_cpu_and_knows_a_dead_agent(write, convoy):

@@ -1,13 +1,16 @@
 """A host finds the cluster's brokers, whichever were replaced, emptied or restored."""
 
+import shutil
 import socket
 import tomllib
 
+import pytest
 import tomli_w
 from support import front
 from support.brokers import Cluster, until
 
 from convoy.broker.upkeep.host_lists import HostLists
+from convoy.client.api import Client
 from convoy.host.links.brokers import BrokerBook
 from convoy.wire.messages.hosting import Brokers
 
@@ -85,3 +88,16 @@ def test_a_host_reaches_a_broker_at_its_listed_address_if_that_in_its_file_is_de
         file.write_text(tomli_w.dumps(config))
         cluster.fleet.start("s-1")
         assert finishes(cluster)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 5930: a client dials only the brokers of its profile")
+def test_a_customers_profile_outlasts_its_brokers(lab):
+    cluster = Cluster(lab, 1)
+    profile = shutil.copy(lab.dir / "profile.toml", lab.dir / "kept.toml")
+    cluster.fleet.add_broker()
+    with Client(profile) as client:
+        assert client.models()
+    assert not cluster.operator("remove", "broker-1", "--wait").returncode
+    cluster.fleet.kill("broker-1")
+    with Client(profile, timeout_s=5) as client:
+        assert client.models()

@@ -19,6 +19,8 @@ from convoy.fmi.package.platform import platform_id
 from convoy.fmi.sandbox import confinement, namespaces
 from convoy.fmi.sandbox.network import addresses_of
 from convoy.host import policy_watcher
+from convoy.host.links.allowed_addresses import Reach, route_to
+from convoy.host.links.brokers import last_listed
 from convoy.host.models.library import Library
 from convoy.host.models.unpacked import ModelStore
 from convoy.host.models.vault_builds import VaultBuilds
@@ -96,9 +98,7 @@ async def network(config: HostConfig, shared: list[Shared]) -> list[Finding]:
         # A second connection under this host's name would take the place of the agent's.
         agent = await _agents_report(config)
     except Unavailable:
-        return found + await asyncio.gather(
-            *(_broker(*each, credentials, route, shared) for each in config.brokers.items())
-        )
+        return found + await _brokers(config, credentials, shared)
     shared += agent.shared
     if agent.file_problem:
         found.append(Finding("note", "host.toml", agent.file_problem))
@@ -113,6 +113,21 @@ async def _agents_report(config: HostConfig) -> status_file.Report:
     while any((agent := status_file.read(config)).brokers.values()) and time.monotonic() < deadline_s:
         await asyncio.sleep(0.2)
     return agent
+
+
+async def _brokers(config: HostConfig, credentials: Credentials, shared: list[Shared]) -> list[Finding]:
+    """One of the file's that the cluster no longer lists need not answer."""
+    reach, latest = Reach(config), await last_listed(config.brokers, credentials)
+    found = await asyncio.gather(
+        *(
+            _broker(name, address, credentials, route_to(name, config, reach), shared)
+            for name, address in (config.brokers | latest).items()
+        )
+    )
+    gone = "the cluster no longer lists it; remove it from [brokers]"
+    return [
+        f if f.verdict == "ok" or f.subject in latest else Finding("note", f.subject, gone) for f in found
+    ]
 
 
 async def _broker(

@@ -4,11 +4,12 @@ import asyncio
 from contextlib import suppress
 
 from convoy.errors import ConvoyError, Unavailable
+from convoy.host.links.allowed_addresses import Reach, route_to
+from convoy.host.links.brokers import last_listed
 from convoy.host.owner import status_file
 from convoy.host.owner.config import HostConfig
 from convoy.wire.link.channel import Link
 from convoy.wire.link.dialer import dial
-from convoy.wire.link.route import Route
 from convoy.wire.messages.access_policy import model_of
 from convoy.wire.messages.hosting import Elsewhere
 from convoy.wire.messages.leaving import Farewell, Leave
@@ -48,11 +49,11 @@ async def leave(config: HostConfig) -> list[str]:
 
 
 async def _tell_a_broker(config: HostConfig) -> list[str]:
-    credentials, route, problems = config.load_credentials(), Route(config.proxy, config.ca_file), []
-    for name, address in config.brokers.items():
+    credentials, reach, problems = config.load_credentials(), Reach(config), []
+    for name, address in (await last_listed(config.brokers, credentials) | config.brokers).items():
         caller = _Caller(config.name)
         try:
-            link = await dial(name, address, credentials, caller, ToHost, route)
+            link = await dial(name, address, credentials, caller, ToHost, route_to(name, config, reach))
         except ConvoyError as error:
             problems.append(str(error))
             continue

@@ -15,7 +15,7 @@ import psutil
 from convoy.host.owner.config import HostConfig
 from convoy.scenario.model.patterns import fits
 from convoy.wire.link.enrolment import NotDialled
-from convoy.wire.link.route import split_address
+from convoy.wire.link.route import Route, split_address
 
 Address = IPv4Address | IPv6Address
 Network = IPv4Network | IPv6Network
@@ -65,6 +65,11 @@ class Reach:
             f"not dialled, as {reason}, and the host's file has no broker near it; "
             f'if a broker is there, add "{entry}" to broker_networks, and restart the agent'
         )
+
+
+def route_to(broker: str, config: HostConfig, reach: Reach) -> Route:
+    """Only a broker of the host's file is dialled wherever it is."""
+    return Route(config.proxy, config.ca_file, None if broker in config.brokers else reach.vet)
 
 
 async def resolve(host: str) -> list[Address]:

@@ -1,6 +1,7 @@
 """Which brokers a host dials: from its file, from the lists that brokers send, and over a restart."""
 
 import logging
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -82,3 +83,11 @@ class BrokerFile:
             if learnt is not self._tried:
                 log.error("cannot note the brokers in %s: %s", self._path, error.strerror)
             self._tried = learnt
+
+
+async def last_listed(own: dict[str, str], credentials: Credentials) -> dict[str, str]:
+    """For commands that dial in the agent's place: the list that it last learnt, or else the file's `own`."""
+    book = BrokerBook(own)
+    with suppress(OSError):
+        await BrokerFile(book, credentials).load()
+    return {name: own.get(name, at) for name, at in book.learnt.addresses.items()} or own
