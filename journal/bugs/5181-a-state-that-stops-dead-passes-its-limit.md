@@ -6,7 +6,7 @@
 
 **Cause.** `evaluate_end` let such a state leave whenever the model had indicators, whether or not one would turn there.
 
-**Fix.** It leaves only if an indicator turns there (see 5449). That cures models whose indicators are smooth.
+**Fix.** It leaves only if an indicator turns there (see 5449). That cures models whose indicators are smooth, unless reading those fails beyond a dead stop too.
 
 **What is left.** OpenModelica's are -1 or 1, and FMI 2.0 does not say what they depend on. Two exports that differ only beyond the edge, one with an event there and one with an Error, give the same answers to every call inside it. No call is allowed after an Error.
 Such an indicator may also lag, so that it shows nothing until all variables are read. So a solver either misses the event in silence or fails the other model. Convoy fails, as CVode does.

@@ -13,6 +13,6 @@
 
 **Result.** Thirty valves (stiffness 10 to 1e9, five steps and inflows) are within 4e-6 of the closed form, but for the softest, whose true gap is larger. The 100 tanks overflow in 3,013 rows, with 88,638 evaluations for 5.4 million.
 
-**Cost.** A stiff model at a kink, or with noisy slopes, can take up to twice the evaluations.
+**Cost.** A stiff model at a kink, or with noisy slopes, can take twice the evaluations, and [an open valve far more](5960-the-second-fixes-at-limits.md).
 
 **Tests.** `test_two_tanks_with_a_check_valve_rise_together`, `test_a_tank_at_its_rim_is_not_thrown_off_by_the_others`.

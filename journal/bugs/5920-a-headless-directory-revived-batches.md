@@ -6,6 +6,6 @@
 
 **Cause.** The head says how far the records are saved, and only a saved deletion or cancellation counts.
 
-**Fix.** Such a batch comes back paused, and `recover` names it and exits with 1. To apply the entries would be a step that cannot be undone, on the word of a record that a cut-off broker may have written alone.
+**Fix.** Such a batch comes back paused, and `recover` exits with 1. It names the run or the batch, and what was done to it: a first version named only the batch (5966). To apply the entries would be a step that cannot be undone, on the word of a record that a cut-off broker may have written alone.
 
-**Cost.** The operator deletes or cancels those again. **Test.** `test_a_batch_that_may_have_been_ended_comes_back_paused_and_is_named`.
+**Cost.** The operator deletes or cancels those again. **Test.** `test_what_may_have_been_ended_comes_back_paused_and_is_named`.

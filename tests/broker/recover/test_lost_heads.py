@@ -10,6 +10,7 @@ from support import toys
 from support.front import ring
 from support.recovery import Recovered, backups
 
+from convoy.broker.directory.entries import Cancelled, Deleted
 from convoy.broker.recover import recovery
 from convoy.broker.recover.lost_head import head_of
 from convoy.broker.recover.old_store import OldStore
@@ -56,20 +57,21 @@ def test_a_finished_run_keeps_its_rows_and_its_batch(tmp_path, whose, damage):
 
 
 @pytest.mark.parametrize("request_of", [requests.Cancel, requests.Delete])
-def test_a_batch_that_may_have_been_ended_comes_back_paused_and_is_named(tmp_path, request_of):  # bug 5920
+@pytest.mark.parametrize("is_whole", [True, False])
+def test_what_may_have_been_ended_comes_back_paused_and_is_named(tmp_path, request_of, is_whole):  # bug 5920
     old = ArchivingCluster(archives=0)
     backup, (ended,), _ = [], old.submit([ring(200)]), old.submit([ring(300)])
-    batch = ended.rpartition("-")[0]
+    target = ended.rpartition("-")[0] if is_whole else ended
     if request_of is requests.Delete:
         backup = backups(old, ["b1"])  # which has the run under way
         old.finish([ended])
-    old.demand(request_of(batch))
+    old.demand(request_of(target))
     old.run(3)
     path = store_of(old["b1"], tmp_path)
     change(path, "UPDATE heads SET data = x'00' WHERE name = ?", DIRECTORY)
     with ExitStack() as held:
         new = Recovered(old, [OldStore(path, tmp_path, held), *backup])
-    assert new.report.lost[recovery.DOUBTED] == [batch]
+    assert new.report.lost[recovery.DOUBTED[Deleted if backup else Cancelled]] == [target]
     (status,) = new.status([ended])
     assert status.pause if backup else status.state == "cancelled"
 

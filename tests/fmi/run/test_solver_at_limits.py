@@ -77,6 +77,8 @@ def test_a_tank_that_drains_is_seen_to_be_empty(start, step_s, crossings):
     [
         ("-sqrt(fabs(x[0]))", "x[0] < 0.5 ? 1 : -1"),  # bug 5880
         ("-x[0] / (x[0] + 1e-12)", "-x[0]"),
+        ("-x[0] / (x[0] + 1e-15)", "x[0] < 0.5 ? 1 : -1"),  # bug 5963
+        ("-sqrt(x[0])", "x[0] - 0.5; if (x[0] < 0) return ERROR"),  # bug 5965
         ("-copysign(sqrt(fabs(x[0])), x[0])", "x[0] < 0 ? 1 : -1"),  # bug 5881
         ("-sqrt(x[0])", "u - 1"),  # bug 5883
         ("-sqrt(x[0])", "-x[0]"),
@@ -94,6 +96,22 @@ def test_a_tank_that_could_flow_back_is_seen_to_be_empty(start):
     empty = {"crossings": "z[0] = -x[0];", "event": "if (x[0] <= 0) m.mode = 1;"}
     _, is_empty = run(start(states=1, indicators=1, declared='min="0"', **tank, **empty), [0] * 40)
     assert is_empty[-1]
+
+
+@pytest.mark.parametrize(
+    "slopes",
+    [
+        "dx[0] = x[0] > 0 ? -0.37 : 0, dx[1] = fmax(x[0], 0) - 3 * sqrt(fmax(x[1], 0)) - 0.01 * x[1];",
+        "dx[0] = x[0] > 0 ? -0.37 : 0, dx[1] = fmax(x[0], 0) - 3 * sqrt(x[1]);",
+        "dx[0] = -0.77 * sqrt(fmax(x[0], 0)), dx[1] = -0.77 * copysign(sqrt(fabs(x[1])), x[1]);",
+    ],
+)
+def test_an_event_at_a_limit_is_seen_though_another_state_cannot_pass(start, slopes):  # bugs 5962 and 5964
+    empty = {"crossings": "z[0] = x[0] < 0 ? 1 : -1;", "event": "if (x[0] <= 0) m.mode = 1;", "y2": "m.mode"}
+    tanks = start(
+        states=2, indicators=1, declared='min="0"', start="x[0] = x[1] = 1;", slopes=slopes, **empty
+    )
+    assert run(tanks, [0] * 60)[1][-1]
 
 
 HELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5172: its slope passes for noise")
@@ -127,6 +145,21 @@ def test_two_tanks_with_a_check_valve_rise_together(start, stiffness, step_s, in
     rise = inflow * (times(6000, step_s) - 2000 * step_s)
     assert first == pytest.approx(1 + np.minimum(rise, rise / 2), abs=3e-5)
     assert second == pytest.approx(1 + np.maximum(0, rise / 2), abs=3e-5)
+
+
+@pytest.mark.parametrize(("stiffness", "ratio", "step_s"), [(1e4, 10, 0.1), (1e4, 30, 1), (1e6, 50, 0.1)])
+def test_a_check_valve_between_unequal_tanks_keeps_their_volume(start, stiffness, ratio, step_s):  # bug 5960
+    slopes = f"double flow = p * fmax(x[0] - x[1], 0); dx[0] = 1e-4 - flow, dx[1] = {ratio} * flow;"
+    tanks = start(step_s, stiffness, states=2, start="x[0] = 0.999, x[1] = 1;", slopes=slopes, y2="x[1]")
+    first, second = run(tanks, [0] * round(600 / step_s))
+    assert (first[-1], second[-1]) == pytest.approx((1 + 0.059 / (1 + 1 / ratio),) * 2, abs=3e-5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5961: each new Jacobian is kinked again")
+def test_an_open_check_valve_takes_long_substeps(start):
+    slopes = "double flow = 1e4 * fmax(x[0] - x[1], 0); dx[0] = 1e-4 - flow, dx[1] = flow;"
+    _, calls = run(start(60, states=2, start="x[0] = 0.99, x[1] = 1;", slopes=slopes), [0] * 10)
+    assert calls[-1] < 10_000
 
 
 def test_a_tank_at_its_rim_is_not_thrown_off_by_the_others(start):  # bug 5885

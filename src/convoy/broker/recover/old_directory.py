@@ -44,7 +44,7 @@ class Known:
     cancellations: dict[int | None, Act] = field(default_factory=dict)
     kept: Act | None = None
     paused: Act | None = None
-    doubted: Act | None = None  # a deletion or cancellation of which only a lost head knew if it was saved
+    doubts: dict[tuple[type, int | None], Act] = field(default_factory=dict)  # see `_replay`
     was_archived: bool = False
     has_expired: bool = False  # its rows
     begun: set[int] = field(default_factory=set)  # of the runs that had to wait: those that got their logs
@@ -116,12 +116,14 @@ def _replay(replicas: Replicas, branch: Replica) -> History:
                 case Cancelled() as entry if index <= saved:
                     known(entry.batch).cancellations.setdefault(entry.index, entry.act)
                 case (Deleted() | Cancelled()) as entry if entry.act and not head.saved:
-                    known(entry.batch).doubted = entry.act
+                    # Only a lost head knew whether it was saved.
+                    known(entry.batch).doubts[type(entry), entry.index] = entry.act
     note_closings()
     history.addresses = {name: each.address for name, each in directory.brokers.items() if each.address}
     ranks, history.marks = directory.ranks(), directory.keep_marks.all | directory.tombstones
     for name, each in history.batches.items():
-        each.kept, each.paused = directory.kept.get(name), directory.pauses.get(name) or each.doubted
+        each.kept, each.paused = directory.kept.get(name), directory.pauses.get(name)
+        each.paused = each.paused or next(iter(each.doubts.values()), None)
         each.was_archived, each.rank = name in directory.seals, ranks.get(name)
         each.has_expired = rows_tombstone(name) in directory.tombstones
     return history
@@ -162,7 +164,7 @@ def merge(histories: Sequence[History]) -> dict[str, Known]:
                 known.deletions = own.deletions | known.deletions
                 known.cancellations = own.cancellations | known.cancellations
                 known.kept, known.paused = known.kept or own.kept, known.paused or own.paused
-                known.doubted = known.doubted or own.doubted
+                known.doubts |= own.doubts
                 known.was_archived |= own.was_archived
                 known.has_expired |= own.has_expired
     return merged

@@ -40,7 +40,10 @@ NO_ROWS = "a batch's rows, which had not expired; its figures are left"
 NO_EXCHANGE = "initial values, without which `convoy host replay` cannot replay the batch's runs"
 NO_TABLE = "a shared table, without which its runs can neither go on nor be exported"
 HIDDEN = "parts of a damaged store, which may have been batches or deletions"
-DOUBTED = "whether these were deleted or cancelled; they are back, paused, so do that again or resume them"
+DOUBTED: dict[type, str] = {
+    Deleted: "whether these were deleted; their batches are paused, so delete them again or resume those",
+    Cancelled: "whether these were cancelled; their batches are paused, so cancel them again or resume those",
+}
 UNCLAIMED = "archived before 0.6.0, by a cluster that nothing names; add --mix if it was this one"
 _LOST_ERROR = "the run was lost with the old cluster's brokers; submit it again"
 _UNKNOWN_SLOT = Slot("", 0, 0, (), Raw(msgpack.encode({})))
@@ -101,8 +104,8 @@ class Recovery:
             elif batch := each.record:
                 entries += self._batch(batch, each)
                 customers.add(batch.customer)
-                if each.doubted:
-                    self._lose(DOUBTED, name)
+                for kind, index in each.doubts:
+                    self._lose(DOUBTED[kind], name if index is None else batches.run_id(name, index))
             elif name in sources.unreadable:
                 self._lose(DAMAGED, name)
             elif each.kept or each.deletions or each.begun:  # so it had been accepted

@@ -41,13 +41,14 @@ static bool search(Solver *s, double h, double time, double *reached, double *be
     return true;
 }
 
-/* What a state had missed, the Jacobian has given to those that its limit feeds. More than the tolerance they cannot have kept. */
+/* What a state had missed, the Jacobian has given to those that its limit feeds. A large share they have kept only if their
+ * own defect shows it. */
 static void take_back(Solver *s, int j, double gain) {
     Columns matrix = s->jacobian.matrix;
     ENTRIES(e, matrix, j) {
         int i = matrix.rows[e];
         double change = gain * matrix.values[e] / s->diagonal[j];
-        if (i != j && fabs(change) <= 2 * s->tolerance * size_of(s, i)) s->next_states[i] += change;
+        if (i != j && fabs(change) <= 2 * larger(s->tolerance * size_of(s, i), fabs(s->defects[i]))) s->next_states[i] += change;
     }
 }
 

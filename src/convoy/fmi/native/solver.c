@@ -80,77 +80,19 @@ static inline __attribute__((always_inline)) bool take_stage(Solver *s, int stag
     return are_finite(s, k);
 }
 
-static double unconfined(const Solver *s, int i) { return s->states[i] + mixed(s, B, STAGES, i); }
+double point_unconfined(const Solver *s, int i) { return s->states[i] + mixed(s, B, STAGES, i); }
 
 /* Fills `next_states`. False if the model refuses a point on the way. */
 static bool take_stages(Solver *s, double h, double end_time) {
     if (!is_gentle(s, h) && s->factored_for != h) sparse_factor(&s->jacobian, GAMMA * h), s->factored_for = h;
     if (!(take_stage(s, 0, h, end_time) && take_stage(s, 1, h, end_time) && take_stage(s, 2, h, end_time) && take_stage(s, 3, h, end_time)))
         return false;
-    EACH_STATE(i) s->next_states[i] = unconfined(s, i);
+    EACH_STATE(i) s->next_states[i] = point_unconfined(s, i);
     return point_confine(s, h);
 }
 
 bool point_evaluate(Solver *s, double time) {
     return model_place(s, time, s->next_states) && model_indicators(s, s->next_indicators) && model_slopes(s, s->next_slopes);
-}
-
-/* 1 or -1 if a substep's end was put on that state's upper or lower edge, and else 0. */
-static int edge_of(const Solver *s, int i) {
-    double x = s->next_states[i];
-    if (x != s->most[i] && x != s->least[i]) return 0;
-    return (unconfined(s, i) > x) - (unconfined(s, i) < x);
-}
-
-/* Where such a state is that share of its size beyond its edge. */
-static double off_edge(const Solver *s, int i, double share) {
-    return s->next_states[i] + edge_of(s, i) * share * larger(size_of(s, i), fabs(s->next_states[i]));
-}
-
-static bool slopes_inside(Solver *s, double time, double share, double *slopes) {
-    EACH_STATE(i) s->scratch[0][i] = off_edge(s, i, -share);
-    return model_place(s, time, s->scratch[0]) && model_slopes(s, slopes);
-}
-
-/* Whether an indicator differs between the edges and `next_states`. One that is -1 or 1 may lag, and show that only later. */
-static bool turns_beyond(Solver *s, double time, bool waits_for_lags) {
-    double *beyond = s->edge_indicators;
-    if (!model_place(s, time, s->next_states) || !model_indicators(s, beyond)) return false;
-    for (int i = 0; i < s->indicator_count; i++)
-        if ((beyond[i] > 0) != (s->next_indicators[i] > 0) || (waits_for_lags && fabs(beyond[i]) == 1)) return true;
-    return false;
-}
-
-/* An indicator may turn only beyond an edge. So a state passes its edge if one does, and if it truly arrives: the model
- * stops it dead, or its slope fades more slowly than its distance and is zero from there on. Any other may only come ever
- * nearer, or would swing or run away out there. */
-static bool pass_edges(Solver *s, double time) {
-    double *near = s->scratch[1], *far = s->scratch[2], *edges = s->scratch[0], *must_rest = near;
-    if (!slopes_inside(s, time, 0x1p-44, near) || !slopes_inside(s, time, 0x1p-32, far)) return false;
-    bool stops_dead = false, has_moved = false;
-    EACH_STATE(i) {
-        int edge = edge_of(s, i);
-        double x = edges[i] = s->next_states[i], beyond = off_edge(s, i, s->tolerance / 2);
-        bool is_dead = edge * near[i] > fabs(far[i]) / 2, arrives = edge * near[i] > fabs(far[i]) / 1024 && !s->next_slopes[i];
-        if (is_dead || arrives) s->next_states[i] = edge * (unconfined(s, i) - beyond) > 0 ? unconfined(s, i) : beyond;
-        must_rest[i] = arrives && !is_dead, stops_dead |= is_dead, has_moved |= s->next_states[i] != x;
-    }
-    bool passes = has_moved && turns_beyond(s, time, stops_dead && may_lag(s)) && point_evaluate(s, time);
-    EACH_STATE(i) passes &= !(must_rest[i] && s->next_slopes[i]);
-    if (!passes) memcpy(s->next_states, edges, s->state_count * sizeof(double));
-    return passes;
-}
-
-/* A range is no limiter: a state that was put on its edge, and still moves outwards there, does leave it. */
-static bool evaluate_end(Solver *s, double time) {
-    bool has_left = false, is_on_edge = false;
-    if (!point_evaluate(s, time)) return false;
-    EACH_STATE(i) {
-        if (edge_of(s, i) * s->next_slopes[i] > 0) s->next_states[i] = unconfined(s, i), has_left = true;
-        is_on_edge |= edge_of(s, i) != 0;
-    }
-    if (has_left && !point_evaluate(s, time)) return false;
-    return !(is_on_edge && s->indicator_count) || pass_edges(s, time) || point_evaluate(s, time);
 }
 
 /* The method damps whatever is too fast for a substep, even a motion that grows. While that is smaller than the tolerance,
@@ -195,7 +137,7 @@ static double estimate_error(Solver *s, double h, const double *defects) {
 
 double span_try(Solver *s, Span span) {
     double h = length_of(s, span), *defects = s->defects;
-    s->was_refused = !((!(s->state_count || s->indicator_count) || take_stages(s, h, span.end_time)) && evaluate_end(s, span.end_time));
+    s->was_refused = !((!(s->state_count || s->indicator_count) || take_stages(s, h, span.end_time)) && edges_evaluate(s, span.end_time));
     if (s->was_refused) return INFINITY;
     EACH_STATE(i) defects[i] = h * s->next_slopes[i] - s->stages[STAGES - 1][i];
     double bend = s->at.level < WARY_LEVEL && s->false_alarms < MOST_FALSE_ALARMS ? crossings_bend(s) : 0;

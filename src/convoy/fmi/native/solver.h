@@ -1,7 +1,8 @@
 /* Convoy's own solver, for a model-exchange FMU. docs/solver.md says what users can rely on.
  *
- * exchange.c makes the FMI calls, solver.c takes the substeps, crossings.c finds state events, jacobian.c follows how
- * the model's slopes depend on its states, holds.c frees those that it holds still, and solver_state.c keeps and saves all that.
+ * exchange.c makes the FMI calls, solver.c takes the substeps, crossings.c finds state events, and edges.c sees to states'
+ * ranges. jacobian.c follows how the model's slopes depend on its states, and holds.c frees those that it holds still.
+ * solver_state.c keeps and saves all that.
  *
  * Rows must have the same bits on every machine. So these files use + - * / alone, and no function of libm.
  * A change to any row's bits needs a new VERSION in scenario/model/solvers.py.
@@ -66,7 +67,7 @@ typedef struct Solver {
     double *diagonal;    /* of the Jacobian */
     double *response;    /* of the slopes to the probe, where the Jacobian was worked out */
     double *next_indicators, *inner_indicators; /* at a substep's end, and at its second stage */
-    double *edge_indicators;                    /* just beyond the edges of their ranges, on which some states end */
+    double *edge_indicators;                    /* with some states on the edges of their ranges */
     double *declared_nominals, *least, *most;
     double *earlier_states;                     /* just before a state event */
     double *slopes, *next_states, *next_slopes, *time_slopes, *defects, *stages[STAGES], *scratch[3];
@@ -118,7 +119,11 @@ bool model_event(Solver *, bool step_is_done);
 /* solver.c. The point is that of `next_states`. */
 bool point_confine(Solver *, double h);     /* false if the model is not to be shown it */
 bool point_evaluate(Solver *, double time); /* fills `next_indicators` and `next_slopes` */
+double point_unconfined(const Solver *, int state); /* where the last substep that was tried would take it */
 double span_try(Solver *, Span);            /* its error, in tolerances. If that is at most 1, the model is left at its end */
+
+/* edges.c */
+bool edges_evaluate(Solver *, double time); /* as `point_evaluate`, for a substep's end, which it may move */
 
 /* crossings.c */
 bool crossings_show(const Solver *);  /* between `indicators` and `next_indicators` */
