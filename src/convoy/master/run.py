@@ -177,11 +177,12 @@ class Run:
             return
         if not (self.opening and self.opening.is_queued):
             seats.hold(self.job)
+        kept_s = _SEATS_KEPT_S[self.has_begun and not self._is_cancelled]
         if not (seats.is_awaited(self.job.id) and self._lacks_places):
             self._in_nobodys_way_s = now_s
-        elif now_s - max(self._in_nobodys_way_s, self._saver.stored_s) >= _SEATS_KEPT_S[self.has_begun]:
+        elif now_s - max(self._in_nobodys_way_s, self._saver.stored_s) >= kept_s:
             self._give_up_places()
-            seats.give_back(self.job.id, until_s=now_s + _SEATS_KEPT_S[self.has_begun])
+            seats.give_back(self.job.id, until_s=now_s + kept_s)
 
     def pause(self) -> None:
         """Its last act. Its copies are ended only once this is saved, as strays."""
