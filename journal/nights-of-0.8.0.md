@@ -81,6 +81,17 @@ On a quiet machine, 400 exact runs on 16 cores started in 54 to 57 s, against 99
 
 The brief's crowded host and large states were timed [on one machine](crowded-death.md). Tiny runs were not repeated on separate machines.
 
+## With 5620 and 5627 mended
+
+At e966e758, on other machines of the same sizes, with hosts 30, 55 or 75 ms away for the second row. Each is one try, and no row was checked.
+
+| Test | Result |
+| --- | --- |
+| The exact night with no added delay, for 2 minutes | It rose to 25,500 steps a second. 9262f3c3 then made 28,000 to 32,000 on the same machines. No supplier was slow this time, so **5627 did not show in either, and this does not confirm its fix.** |
+| Ten nights, for 7 minutes | 3,861 runs made 23,000 to 25,000 steps a second. That fell to 10,000 for 20 s, and rose to 29,900 within 80 s, where it had stayed down before. The last look showed 13,800 again. We did not trace either fall. 467 runs had saved nothing. |
+
+The whole night of 1,800 s was refused there, as brokers with 24 GB each now [count every row twice](bugs/5333-drafts-fill-the-brokers-disks.md). So the first ran 400 s.
+
 ## What stands in the way
 
 | Way | The obstacle | Its measurement |

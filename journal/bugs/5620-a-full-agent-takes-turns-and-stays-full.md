@@ -19,6 +19,8 @@ Our first guess, from the agents' stacks, was only that steps pass through Pytho
 
 Those are `Turns` and its gates alone, for 8 cores, three times each in turn.
 
+[In a second try](../nights-of-0.8.0.md#with-5620-and-5627-mended) the pace fell and came back.
+
 **What is left.** The mailboxes are still closed during turns, which [a crowded death](../crowded-death.md) needs. Admission counts cores and memory, but not the agent's one thread.
 
 **Test.** `test_a_turn_costs_no_more_among_5000_copies_than_among_50` counts the copies that a turn looks at.

@@ -16,7 +16,7 @@ Far hosts hid it, as their round trips are alike. One supplier of that night ans
 | 20 ms, and 40 | 658 to 782, likewise | 722 to 872, likewise |
 | 2 ms, and 20 | 2,598 to 2,695, likewise | 3,750 to 3,916, likewise |
 
-That night was not run again, so this may not be its only cause. Where a host holds back its scouts' answers alone, by 0.7 s, useless scouts still pass.
+[A second night](../nights-of-0.8.0.md#with-5620-and-5627-mended) had no slow supplier, and showed it neither before nor after. So this may not be its only cause. Where a host holds back its scouts' answers alone, by 0.7 s, useless scouts still pass.
 
 **Cost.** A loop with one slow group needs a larger gain to keep its scouts. The estimate is made every 16 rounds, and every 128 once they have paid.
 
