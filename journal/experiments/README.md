@@ -55,4 +55,4 @@ first lines say. The journal's pages cite some by that old place, as `bench/NAME
 | [tuning](../tuning.md) | [tune](tune) |
 | [within](../within.md) | [within_rounds.py](within_rounds.py), [within_rules.patch](within_rules.patch) |
 | [within-pace](../within-pace.md) | [other_exports.py](other_exports.py), [within_short_passes.patch](within_short_passes.patch), [within_vectors.patch](within_vectors.patch) |
-| No page, by name | [advice_world.py](advice_world.py), [finer-nudges.patch](finer-nudges.patch), [giving_way.py](giving_way.py), [takeover_probe.py](takeover_probe.py) |
+| No page, by name | [advice_world.py](advice_world.py), [coupled-stop-first.patch](coupled-stop-first.patch), [finer-nudges.patch](finer-nudges.patch), [giving_way.py](giving_way.py), [takeover_probe.py](takeover_probe.py) |

@@ -235,6 +235,13 @@ def a_cancelled_run_goes_on(record, _):
     record.events.append(Cancel(**times, target=run.id, runs=[replace(run, state="cancelled")]))
 
 
+def a_confirming_run_finishes(record, _):  # bug 5985
+    done = finished(record)
+    times = {"asked_s": 0.0, "answered_s": 0.0}
+    shown = replace(done, state="running", saved_step=-1, notes=["It is cancelled, and ends once"])
+    record.events.append(Cancel(**times, target=done.id, runs=[shown]))
+
+
 def a_run_fails(record, _):
     finished(record).state = "failed"
 
@@ -459,6 +466,7 @@ def a_host_listens(record, _):
         (null_is_shown_as_running, "statuses make sense"),
         (a_finished_run_is_cancelled_later, "ends are final"),
         (a_cancelled_run_goes_on, "ends are final"),
+        (a_confirming_run_finishes, "acknowledgements hold"),
         (a_batch_is_doubled, "batches are whole and single"),
         (a_batch_lacks_a_run, "batches are whole and single"),
         (a_bad_batch_is_stored, "batches are whole and single"),

@@ -187,7 +187,12 @@ class Judge:
             for run, _, state, *_ in event.get("runs", ()):
                 self.counts["runs whose cancellation was granted"] += 1
                 going = [s for s in self.seen[run] if s[0] > event["t1"] and s[2] in ("running", "queued")]
-                if going and (
+                if any(
+                    "is confirming" in s[-1] for s in self.seen[run]
+                ):  # it first computes its drafts again
+                    if any(s[2] == "finished" for s in self.seen[run]):
+                        self.broke("cancellations hold", event["t1"], f"{run} has finished")
+                elif going and (
                     state != "stalled" or going[-1][0] - going[0][1] > 2
                 ):  # a stalled one ends once its brokers are back
                     self.broke(

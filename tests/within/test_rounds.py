@@ -13,7 +13,6 @@ from convoy.errors import Refused
 from convoy.fmi.run.scouts import Answer
 from convoy.master.runlog import saved_places
 from convoy.scenario.model.definition import Wire
-from convoy.scenario.model.rules import Check
 from convoy.scenario.model.within import Within
 from convoy.scenario.read.file import load_all
 from convoy.scenario.resolve.resolver import resolve_all
@@ -200,27 +199,6 @@ def test_a_model_that_no_scout_may_be_fails_the_run_once_a_second_copy_has_shown
     world.finish()
     assert f'"u1" (birch/toy) can have no scout near step {SPAN + 9}, as a model uses' in log.status().error
     assert log.rows() == banded.rows_of(ring())[: SPAN + 1] and log.status().moves
-
-
-@pytest.mark.parametrize("seed", range(6))
-def test_a_run_that_may_stop_takes_all_steps_before_one_that_no_scout_may(seed):  # bug 5070
-    random, found = Random(seed), []
-    step = random.randrange(3, 2 * SPAN)
-    scenario = ring(suppliers=["ash", "birch", random.choice(["ash", "cedar"])])
-    if seed % 3 == 0:
-        scenario = ring(suppliers=["ash", "cedar", "birch"])  # the large one is barred
-    scenario = replace(scenario, stops={"never": Check(signal="u0.switch", max=2)})
-    for faults in 0, 6:
-        world = world_of(stopping_at(step, failed="lost", off="a model uses files"), seed)
-        log = world.submit(scenario)
-        for _ in range(faults):
-            world.run(random.uniform(0, 6))
-            fault = random.choice(["kill", "hang up", "cut", "worker", "fail over"])
-            world.befall(random.choice(list(world.hosts.values())), fault, random, 3)
-        world.finish()
-        assert "can have no scout near step" in log.status().error
-        found.append(log.rows())
-    assert found[0] == found[1] and len(found[0]) == step
 
 
 def test_a_host_that_allows_scouts_a_share_of_each_window_changes_no_bit():

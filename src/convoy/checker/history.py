@@ -102,10 +102,15 @@ def acknowledgements_hold(record: Record) -> Iterator[str]:
         shown = {run.batch for run in status.runs}
         if not status.error and (missing := existing(status.targets, status) - shown):
             yield f"{sorted(missing)} left out by {told(status)}"
+    finished = {
+        id for id, seen in record.sightings().items() if any(run.state == "finished" for _, run in seen)
+    }
     for cancel in record.all(Cancel):
         for run in cancel.runs:
             if run.is_under_way and not any(note.startswith("It is cancelled") for note in run.notes):
                 yield f"{run.id} is {run.state} in the answer to its cancellation, from {told(cancel)}"
+            elif run.is_under_way and run.id in finished:
+                yield f"{run.id} has finished, though {told(cancel)} had cancelled it"
 
 
 def refusals_hold(record: Record) -> Iterator[str]:

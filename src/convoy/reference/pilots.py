@@ -16,7 +16,7 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.scout_process import Window
 from convoy.fmi.run.scouts import Answer
-from convoy.scenario.model.interface import CELL_BYTES, USES_THE_SYSTEM
+from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import GroupSpec, Plan
 from convoy.scenario.model.within import LOCKSTEP_STEPS
 from convoy.scenario.semantics.initialisation import Care, Gaps
@@ -31,14 +31,6 @@ Round = tuple[bytes, list[Gaps]]
 _TIMEOUT_S = 10.0  # after which a slow scout is asked again...
 PATIENCE_S = 60.0  # ...and for the step that it is in then
 _FUTILE_ANSWERS = 10  # in a row, that come no further
-
-
-class _Barred(Exception):
-    """A model did what no scout may, in the step after those of the longest answer."""
-
-    def __init__(self, error: str, longest: Answer) -> None:
-        super().__init__(error)
-        self.longest = longest
 
 
 def open_pilot(spec: GroupSpec, models: list[Model], folder: Path, fd: int, care: Care, index: int) -> Group:
@@ -117,7 +109,7 @@ def accepted_spans(
     while done_step < plan.steps:
         relaxation = Relaxation(plan, done_step, history, extents)
         while not (span := relaxation.outcome):
-            answers, errors = {}, {}
+            answers = {}
             for at, question in relaxation.asked.items():
                 inputs, count = question.inputs, question.end_step - done_step
                 name = plan.groups[at].spec.units[0].name
@@ -126,9 +118,6 @@ def accepted_spans(
                 )
                 try:
                     answers[at] = _answer(pilots[at], window, name, done_step)
-                except _Barred as barred:
-                    answers[at], errors[at] = barred.longest, str(barred)
-                    pilots[at].forgive_scouts()
                 except ConvoyError as error:
                     if done_step >= relaxation.first_step:  # a stop may end the run in those steps
                         yield relaxation.given_up(str(error))
@@ -136,10 +125,7 @@ def accepted_spans(
             on_round(answers)
             for at, answer in answers.items():
                 try:
-                    if at in errors:
-                        relaxation.take_last(at, answer.count, answer.signals, errors[at])
-                    else:
-                        relaxation.take(at, answer.count, answer.signals)
+                    relaxation.take(at, answer.count, answer.signals)
                 except Unrepeatable as error:
                     name = plan.groups[error.group].spec.units[0].name
                     raise ConvoyError(f"{name} does not repeat itself after step {done_step}") from None
@@ -147,10 +133,7 @@ def accepted_spans(
                 for at, pilot in enumerate(pilots):
                     _advance(pilot, relaxation.accepted_inputs(at, done_step + 1), count)
                 done_step += count
-        if len(span.inputs) or not span.error:
-            yield span
-        if span.error:
-            raise ConvoyError(span.error)
+        yield span
         if span.failing is not None:
             return
         history = np.vstack([history, span.signals])
@@ -195,7 +178,7 @@ def _advance(pilot: Group, inputs: bytes, count: int) -> None:
 
 def _answer(pilot: Group, window: Window, name: str, done_step: int) -> Answer:
     """As for a master, a window is cut short only where two scouts' models have failed."""
-    failed_count, hung_count, longest, futile = None, None, Answer(), 0
+    failed_count, hung_count, reached, futile = None, None, 0, 0
     while futile < _FUTILE_ANSWERS and not pilot.scouts_off:
         answer = pilot.scout_window(window)
         if answer.count == window.count or (answer.failed is True and answer.count == failed_count):
@@ -209,7 +192,6 @@ def _answer(pilot: Group, window: Window, name: str, done_step: int) -> Answer:
                     f"{name} hung twice at step {done_step + answer.count + 1}, on guessed inputs"
                 )
             hung_count = answer.count
-        futile, longest = (0, answer) if answer.count > longest.count else (futile + 1, longest)
+        futile, reached = (0, answer.count) if answer.count > reached else (futile + 1, reached)
     why = pilot.scouts_off or "they keep being lost"
-    error = f"{name} is coupled within a band, so it needs scouts, and has none: {why}"
-    raise _Barred(error, longest) if why.startswith(USES_THE_SYSTEM) else ConvoyError(error)
+    raise ConvoyError(f"{name} is coupled within a band, so it needs scouts, and has none: {why}")

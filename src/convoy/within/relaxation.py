@@ -114,9 +114,6 @@ class Relaxation:
         self.asked: dict[int, Question] = {}  # by group, until it has answered
         self._early: dict[int, tuple[Question, int, bytes]] = {}  # costly groups' answers...
         self._due_round = 0  # ...and the round at whose end they are used
-        self._can_stop = bool(plan.endings)
-        self._barred: dict[int, tuple[int, str]] = {}  # by group: the last step of a scout, and the error
-        self._error: str | None = None  # of the run, if it comes to the last step
         self._is_idle = False  # the last passes answer this round's window too
         self.outcome: Accepted | None = None
         self._begin_round(done_step, self._last_step)
@@ -140,14 +137,6 @@ class Relaxation:
         while not self.outcome and self.asked.keys() <= self._excused():
             self._end_round()
 
-    def take_last(self, group: int, count: int, signals: bytes, error: str) -> None:
-        """As `take`, where no scout may take the next step. The run fails there, unless it stops before."""
-        if count and self._can_stop:
-            self._barred[group] = self.front + count, error
-            self.take(group, count, signals)
-        else:
-            self.outcome = self.given_up(error)
-
     def _excused(self) -> set[int]:
         return self._costly if self.rounds < self._due_round else set()
 
@@ -161,13 +150,7 @@ class Relaxation:
             group = min(self._early)
             if not self._span.take(group, *self._early.pop(group), True):
                 raise Unrepeatable(group)
-        for group in sorted(self._barred.keys() - self._early.keys()):
-            if self._barred[group][0] < self._last_step:
-                self._last_step, self._error = self._barred[group]
         failing, calm, tame, limit = self._span.judge(may_accept)
-        if self._error and self.front == self._last_step:
-            self.outcome = self.given_up(self._error)
-            return
         assert not self._is_idle or failing >= 0 or self.front > before
         is_slow = 0 < self.front + 1 - self.first_step < _SLOW_PACE * self.rounds
         is_overdue = may_accept and self.rounds >= _MOST_ROUNDS and is_slow
@@ -177,7 +160,7 @@ class Relaxation:
         self._pace += (self.front - before - self._pace) / _PACE_ROUNDS
         if tame < self.end_step:
             self.end_step = max(tame - _SHY_STEPS, self.front + 1)
-        self._begin_round(max(min(calm, self.end_step), self.front), min(limit, self._last_step))
+        self._begin_round(max(min(calm, self.end_step), self.front), limit)
 
     def _begin_round(self, calm: int, limit: int) -> None:
         depth = _COSTLY_DEPTH if self._costly else _DEPTH

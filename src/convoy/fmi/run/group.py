@@ -200,10 +200,6 @@ class Group:
         """Frees the process that `scout` keeps between calls. A later call starts another."""
         self._scouts.drop()
 
-    def forgive_scouts(self) -> None:
-        """It can have some again, if it lost them for what a model did in a step."""
-        self._scouts.forgive()
-
     def bury_scouts(self) -> None:
         """The same, but it waits until they are gone."""
         self._scouts.close()

@@ -129,11 +129,6 @@ class Scouts:
         """The next window forks a scout, however long the last fork was kept waiting."""
         self._next_fork_s = 0.0
 
-    def forgive(self) -> None:
-        """Undoes the strikes, for a caller that will keep away from the step that earned them."""
-        if self._strikes >= STRIKES:
-            self.off, self._strikes = None, 0
-
     def drop(self) -> None:
         """Ends the scout, if there is one. The next window forks another."""
         if self.process:

@@ -27,11 +27,6 @@ _KEEP_BEING_LOST = "they keep being lost, or cannot be started"
 class Hopeless(Exception):
     """No scout will ever give the answer. The text says what its model did."""
 
-    def __init__(self, deed: str, count: int = 0, rows: bytes = b"") -> None:
-        """Those are the rows before a step that no scout may take."""
-        super().__init__(deed)
-        self.count, self.rows = count, rows
-
 
 class Errand:
     """At most one of its guesses is out at a time."""
@@ -51,7 +46,7 @@ class Errand:
 
     def _forget_rows(self) -> None:
         self._kept, self._kept_count = b"", 0  # rows after the front that are not asked for again
-        self._reached, self._longest = 0, b""  # the most rows that an answer has come to, and those rows
+        self._reached = 0  # the most rows that an answer has come to
         self._failed_count: int | None = None  # the rows after which a scout has failed...
         self._hung_count: int | None = None  # ...or hung
         self._unsealed: str | None = None  # a copy whose model did what no scout may
@@ -136,8 +131,6 @@ class Errand:
         if count == wanted or (scouted.failed is True and count == self._failed_count):
             self._forget_rows()
             return count, rows
-        if count > self._reached:
-            self._longest = rows
         self._note_setback(scouted, count, front + count + 1, now_s)
         if scouted.failed is True:
             self._failed_count = count
@@ -157,11 +150,7 @@ class Errand:
             self._hung_count = count
         if scouted.off and scouted.off.startswith(USES_THE_SYSTEM):
             if self._unsealed not in (None, scouted.copy):
-                deed = f"can have no scout near step {step}, as {scouted.off}"
-                answer = max(count, self._reached), self._longest
-                self._forget_rows()
-                self.useless = scouted.copy  # a new one may yet take the steps before that
-                raise Hopeless(deed, *answer)
+                raise Hopeless(f"can have no scout near step {step}, as {scouted.off}")
             self._unsealed = scouted.copy
         if count > self._reached or scouted.failed == "hung" or (scouted.steps and not scouted.failed):
             self._note_progress()

@@ -102,21 +102,18 @@ class Rounds:
             return
         front = relaxation.front
         try:
-            self._hand_on(marks, scouted, relaxation)
-        except Unrepeatable as error:
-            raise Inconsistent(self.stage, self._exact.groups[error.group]) from None
-        if relaxation.front > front:
-            self._note_front(relaxation.front)
-        if span := relaxation.outcome:
-            self._relaxation, self._ended, self._rounds = None, span, self._rounds + relaxation.rounds
-        self.advance()
-
-    def _hand_on(self, marks: Marks, scouted: Scouted, relaxation: Relaxation) -> None:
-        try:
             if answer := self._errands[marks.index].take(scouted, relaxation, self._clock.now_s):
                 relaxation.take(marks.index, *answer)
+            span = relaxation.outcome
+        except Unrepeatable as error:
+            raise Inconsistent(self.stage, self._exact.groups[error.group]) from None
         except Hopeless as deed:
-            relaxation.take_last(marks.index, deed.count, deed.rows, f"{_unit(marks)} {deed}. {_REMEDY}")
+            span = relaxation.given_up(f"{_unit(marks)} {deed}. {_REMEDY}")
+        if relaxation.front > front:
+            self._note_front(relaxation.front)
+        if span:
+            self._relaxation, self._ended, self._rounds = None, span, self._rounds + relaxation.rounds
+        self.advance()
 
     def _note_front(self, step: int) -> None:
         """It stops giving way at most once in a span, as that takes new scouts."""
