@@ -8,6 +8,6 @@
 
 **Fix.** It is refused without one too. Any factor, even 1, settles it.
 
-**Cost.** Those refusals. If the input's own model is replaced too, nothing says what it expects, and the connection is still taken as it is.
+**Cost.** Those refusals. If the input's own model is replaced too, nothing says what it expects, and the connection is still taken as it is. That stays open, and `test_an_input_with_no_unit_needs_a_factor_if_both_models_are_replaced` is expected to fail.
 
 **Test.** `test_an_input_with_no_unit_needs_a_factor_once_its_source_is_gone`.

@@ -277,6 +277,47 @@ def test_numbers_in_their_inputs_unit_stay_with_it(plans, tmp_path, base, varian
         read("units.p.model=ash/new")
 
 
+OVERRIDDEN = {  # the vehicle's number, and the heading under which a case has its own
+    "p.most": "units.p.parameters.most = 5",
+    "p.MOST": "units.p.parameters.most = 5",
+    "events.e.set": DIP,
+    "resolutions.*.load": ROUNDED + '\nresolutions."*.load" = 0.5',
+}
+
+
+@pytest.mark.parametrize("as_a_broker", [False, True])
+@pytest.mark.parametrize("first", ["a,ash/old,\n", ""])
+@pytest.mark.parametrize("heading", OVERRIDDEN)
+def test_a_case_with_its_own_number_vouches_for_no_other(plans, tmp_path, heading, first, as_a_broker):
+    def read(*sets):  # bug 5981
+        return plans("", f"{OVERRIDDEN[heading]}\n{SHEET}", *sets, as_a_broker=as_a_broker)
+
+    (tmp_path / "cases.csv").write_text(f"name,p.model,{heading}\n{first}b,ash/new,2000\n")
+    for name in "alike", "new":
+        (tmp_path / f"{name}.csv").write_text(f"name,p.model\nc,ash/{name}\n")
+    assert read("stop=8") and read("sweep.grid.stop=[8]") and read(f"sweep.cases={tmp_path}/alike.csv")
+    with pytest.raises(Refused, match=r'written for p\.\w+, in "kW"'):
+        read(f"sweep.cases={tmp_path}/new.csv")
+
+
+def test_nor_does_a_grid_with_its_own_numbers(plans):  # bug 5981
+    grid = 'units.p.parameters.most = 5\nsweep.grid = { p.model = ["ash/new"], p.most = [2000] }'
+    with pytest.raises(Refused, match="written for"):
+        plans("", grid, "remove=sweep.grid.p.most")
+
+
+def test_a_column_keeps_its_unit_when_it_is_wired_to_another_input(plans, tmp_path):  # bug 5981
+    (tmp_path / "c.csv").write_text("time [s],x\n0,5\n9,5\n")
+    variant = 'remove = ["units.p"]\n' + WIRE.format("c.x", "r.load", "") + "\nunits.r.model = "
+    assert plans(TABLE + FED, variant + '"ash/alike"')
+    assert plans(TABLE + FED, variant + '"ash/new"', "tables.c.units=inputs")
+    with pytest.raises(Refused, match=r'written for p\.load, in "kW"'):
+        plans(TABLE + FED, variant + '"ash/new"')
+    base, swept = f'{TABLE}{FED}\nunits.r.model = "ash/new"', 'sweep.grid.c.file = ["c.csv"]'
+    with pytest.raises(Refused, match=r'written for p\.load, in "kW"'):
+        plans(base, swept, 'connections=[{ from = "c.x", to = "r.load" }]')
+
+
 def test_a_variant_may_name_a_model_with_its_own_tables(plans, tmp_path):  # bug 5891
     (tmp_path / "c.csv").write_text("time [s],x\n0,5\n9,5\n")
     for files in 'tables.c.file = "c.csv"', 'sweep.grid.c.file = ["c.csv"]':
@@ -300,6 +341,12 @@ def test_an_input_with_no_unit_needs_a_factor_once_its_source_is_gone(plans):  #
     with pytest.raises(Refused, match="of ash/old, which is not on offer"):
         plans(base, 'remove = ["units.a"]', swap, models=PACKS[1:])
     assert plans(base, 'remove = ["units.a"]', swap, 'connections."q.u".factor=1', models=PACKS[1:])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 5893: it gets W for kW")
+def test_an_input_with_no_unit_needs_a_factor_if_both_models_are_replaced(plans):
+    with pytest.raises(Refused):
+        plans(WIRE.format("p.p", "a.u", ""), 'units.p.model = "ash/new"\nunits.a.model = "ash/alike"')
 
 
 def test_no_other_build_stands_in_for_a_pin_that_is_gone(plans):  # bug 5894

@@ -71,8 +71,10 @@ def swept_keys(
     """Those of a sweep's keys that lie under the last layer, which is `--set`, and may state no unit."""
     old, file = layers[-2].file, layers[-1].file
     then, now = ({each.name: each.input for each in layer.events} for layer in (old, file))
-    kept = _meetings(old).keys() & (meetings := _meetings(file))
-    met = [each for each in meetings if each in kept]
+    was: dict[str, list[str]] = {}
+    for column, signal in _meetings(old):
+        was.setdefault(column, []).append(signal)
+    met = [each for each in _meetings(file) if each[0] in was]
     followers = [u for u in _followers(file) if not layers[-1].gives(("units", u[0], "parameters", u[1]))]
     for kind, owner, name in _not_given(layers[-1], keys, meanings):
         event, _, key = name.rpartition(".")
@@ -89,7 +91,7 @@ def swept_keys(
         elif kind == "constant" or (kind == "file" and _is_as_inputs(layers[-1], owner)):
             for column, signal in met:
                 if column == f"{owner}.{name}" or (kind == "file" and column.startswith(f"{owner}.")):
-                    yield Written((SWEPT_COLUMNS, signal, column), (signal,), old, (signal,))
+                    yield _held(SWEPT_COLUMNS, column, signal, old, was[column])
             for unit, key in (use[:2] for use in followers if use[2] == f"{owner}.{name}"):
                 if sweep.Key("parameter", unit, key) not in keys:
                     yield Written((SWEPT, unit, key), (f"{unit}.{key}",), old, (f"{unit}.{key}",))
@@ -102,16 +104,27 @@ def _is_as_inputs(layer: Layer, table: str) -> bool:
 
 def _columns(layers: Sequence[Layer]) -> Iterator[Written]:
     """With `units = "inputs"`, a column is in the unit of what it met when its table was last described."""
-    writers: dict[tuple[str, str], VehicleFile] = {}
+    writers: dict[str, tuple[VehicleFile, list[str]]] = {}  # by column, with the signals that it met there
     for layer in layers:
-        before, writers = writers, {}
-        for use in _meetings(layer.file):
-            if (table := use[0].partition(".")[0]) in layer.file.tables:
-                is_given = any(layer.gives(("tables", table, key)) for key in ("file", "sheet"))
-                is_kept = use in before and _is_as_inputs(layer, table) and not is_given
-                writers[use] = before[use] if is_kept else layer.file
-    for (column, signal), old in writers.items():
-        yield Written((COLUMNS, signal, column), (signal,), old, (signal,))
+        kept = {
+            table
+            for table in layer.file.tables
+            if _is_as_inputs(layer, table)
+            and not any(layer.gives(("tables", table, key)) for key in ("file", "sheet"))
+        }
+        writers = {column: each for column, each in writers.items() if column.partition(".")[0] in kept}
+        for column, signal in _meetings(layer.file):
+            if column.partition(".")[0] in layer.file.tables:
+                old, met = writers.setdefault(column, (layer.file, []))
+                met += [signal] if old is layer.file else []
+    for column, signal in _meetings(layers[-1].file):
+        if column in writers:
+            yield _held(COLUMNS, column, signal, *writers[column])
+
+
+def _held(section: str, column: str, signal: str, old: VehicleFile, met: list[str]) -> Written:
+    """A signal that the column did not meet there must suit those that it did."""
+    return Written((section, signal, column), (signal,), old, (signal,) if signal in met else (*met,))
 
 
 def _meetings(file: VehicleFile) -> dict[tuple[str, str], None]:

@@ -1,13 +1,25 @@
-"""Which models a layer's keys were written for: those that its cases run, and without a sweep its own."""
+"""Which models a layer's keys were written for: those of the cases that use a key, or else its own."""
 
 from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from convoy.scenario.model.definition import End, Unit
-from convoy.scenario.read.sweep import MODEL_KINDS, Setting
+from convoy.scenario.model import patterns, raw_values
+from convoy.scenario.model.definition import (
+    COLUMNS,
+    PATTERN,
+    SWEPT,
+    SWEPT_COLUMNS,
+    SWEPT_EVENTS,
+    End,
+    Former,
+    Unit,
+)
+from convoy.scenario.read import reach
+from convoy.scenario.read.sweep import MODEL_KINDS, Case, Key, Setting
 from convoy.scenario.read.vehicle_file import VehicleFile
 
+_Place = tuple[str, str, str]  # of a key, as in a `Former`
 _Choice = tuple[tuple[bool, End], ...]  # for each of some units: whether the case names its model, and that
 
 
@@ -25,33 +37,62 @@ def swept(units: Mapping[str, Unit], settings: Iterable[Setting]) -> dict[str, U
     return found
 
 
+def is_in_force(former: Former, swept: set[Key], rounding: list[str]) -> bool:
+    """A value is either the sweep's or the vehicle's. For a parameter, its `Origin` tells which."""
+    section, name, key = former.section, former.name, former.key
+    if section == "resolutions" and key.partition(".")[0] in (PATTERN, SWEPT):
+        last = next((each for each in reversed(rounding) if patterns.fits(former.ends[0].signal, [each])), "")
+        return key == (f"{SWEPT}.{last}" if Key("resolution", section, last) in swept else PATTERN)
+    if section in ("events", SWEPT_EVENTS):
+        return (Key("event", "events", f"{name}.{key}") in swept) == (section == SWEPT_EVENTS)
+    if section in (COLUMNS, SWEPT_COLUMNS):
+        table, _, column = key.partition(".")
+        is_swept = Key("file", table) in swept or Key("constant", table, column) in swept
+        return is_swept == (section == SWEPT_COLUMNS)
+    return True
+
+
 class LayerModels:
     """The models of one layer's cases."""
 
-    def __init__(self, file: VehicleFile, cases: Iterable[Iterable[Setting]] = ((),)) -> None:
+    def __init__(self, file: VehicleFile, cases: Iterable[tuple[Setting, ...]] = ()) -> None:
+        self._file = file
         self._own = {name: Unit(each.model, version=each.version) for name, each in file.units.items()}
-        self._cases = [swept(self._own, each) for each in cases]
-        self._choices: dict[tuple[str, ...], dict[_Choice, dict[str, Unit]]] = {}
+        self._cases = [(swept(self._own, each), Case("", "", each)) for each in cases]
+        self._choices: dict[tuple[_Place, tuple[str, ...]], dict[_Choice, dict[str, Unit]]] = {}
 
     def nearest(
-        self, signals: Iterable[str], units: Mapping[str, Unit], named: Collection[str]
+        self, place: _Place, signals: tuple[str, ...], units: Mapping[str, Unit], named: Collection[str]
     ) -> list[dict[str, Unit]]:
-        """The signals' units in those of its cases that are most like one of a later layer.
+        """The signals' units in those of the key's cases that are most like one of a later layer.
 
         That one has the `units`, and names the models of some. There are several if it has new models.
         """
         owners = tuple(each.partition(".")[0] for each in signals)
-        if owners not in self._choices:
-            choices = self._choices[owners] = {}
-            for case in self._cases:
-                theirs = {name: case.get(name, self._own[name]) for name in owners if name in self._own}
-                choices[_choice(owners, theirs, case)] = theirs
-        choices, now = self._choices[owners], _choice(owners, units, named)
+        if (place, signals) not in self._choices:
+            choices = self._choices[place, signals] = {}
+            own = {name: self._own[name] for name in owners if name in self._own}
+            for models, case in self._cases:
+                theirs = {name: models.get(name, unit) for name, unit in own.items()}
+                choice = _choice(owners, theirs, models)
+                if choice not in choices and self._uses(case, Former(*place, tuple(map(End, signals)))):
+                    choices[choice] = theirs
+            if not choices:
+                choices[_choice(owners, own, ())] = own
+        choices, now = self._choices[place, signals], _choice(owners, units, named)
         if now in choices:
             return [choices[now]]
         likeness = {each: _likeness(each, now) for each in choices}
         most = max(likeness.values())
         return [choices[each] for each in choices if likeness[each] == most]
+
+    def _uses(self, case: Case, key: Former) -> bool:
+        """A case that has a value of its own says nothing of the vehicle's."""
+        if key.section != "units":
+            rounding = list(self._file.resolutions_in(case)) if key.section == "resolutions" else []
+            return is_in_force(key, {each.key for each in case.settings}, rounding)
+        value = raw_values.flattened(self._file.units[key.name].parameters).get(key.key)
+        return not reach.replaces(case, Key("parameter", key.name, key.key), value, self._file)
 
 
 def _choice(owners: Iterable[str], units: Mapping[str, Unit], named: Collection[str]) -> _Choice:

@@ -109,7 +109,7 @@ class Reach:
 def require_unswept(layer: Layer, cases: Sequence[Case]) -> None:
     """Of `--set`, which is given later than a sweep, and yet lies under it."""
     for key, swept_as, value in _settings(layer.file):
-        if layer.gives(key) and all(_replaces(case, swept_as, value, layer.file) for case in cases):
+        if layer.gives(key) and all(replaces(case, swept_as, value, layer.file) for case in cases):
             raise Refused(f"every case sets {overlay.spelled(key)} itself; change the sweep, or remove that")
 
 
@@ -132,7 +132,7 @@ def sets(case: Case, key: Key, value: Value = None) -> bool:
     return all(sets(case, key._replace(parameter=n), part) for n, part in zip(names, value, strict=True))
 
 
-def _replaces(case: Case, key: Key, value: Value, file: VehicleFile) -> bool:
+def replaces(case: Case, key: Key, value: Value, file: VehicleFile) -> bool:
     """A sheet's heading may have another letter case, and another model drops a pin."""
     for (kind, owner, name), new, cell, _ in case.settings:
         if owner == key.owner and (kind, key.kind) == ("model", "version") and new != file.units[owner].model:

@@ -7,6 +7,7 @@ import re
 from collections import Counter
 from collections.abc import Collection, Iterable
 from contextlib import suppress
+from functools import cache
 from pathlib import Path, PurePosixPath
 from typing import Any, Literal, NamedTuple
 
@@ -200,7 +201,7 @@ def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
 
 
 def model_choices(entry: SweepEntry, keys: Keys, path: Path) -> list[tuple[Setting, ...]]:
-    """The models and versions that its cases may set. It has been changed, so a part may be unreadable."""
+    """As `models_of`, for the cases that it may have. It has been changed, so a part may be unreadable."""
     parts: list[list[tuple[Setting, ...]]] = []
     listed: dict[str, Any] = {}
     with suppress(Refused):
@@ -214,12 +215,19 @@ def model_choices(entry: SweepEntry, keys: Keys, path: Path) -> list[tuple[Setti
         if (key := keys.find(text)) and key.kind in MODEL_KINDS and isinstance(values, list) and values:
             with suppress(Refused):
                 parts.append([(_setting(key, value, path),) for value in values])
+        elif key and key.kind not in MODEL_KINDS:
+            parts.append([(Setting(key, 0),)])
     return [sum(each, ()) for each in itertools.islice(itertools.product(*parts), limits.SCENARIOS)]
 
 
 def models_of(cases: Iterable[Case]) -> list[tuple[Setting, ...]]:
-    """Each choice of models and versions among them."""
-    return list(dict.fromkeys(tuple(s for s in c.settings if s.key.kind in MODEL_KINDS) for c in cases))
+    """Each choice of models and versions among them, with the other keys that it sets, as 0."""
+    blank = cache(lambda key, is_cell: Setting(key, 0, "0" if is_cell else None))
+    found = (
+        tuple(s if s.key.kind in MODEL_KINDS else blank(s.key, bool(s.spelled)) for s in case.settings)
+        for case in cases
+    )
+    return list(dict.fromkeys(found))
 
 
 def _draws(

@@ -10,14 +10,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model import elements, limits, own_models, patterns, raw_values, tuning, validation
+from convoy.scenario.model import elements, limits, own_models, raw_values, tuning, validation
 from convoy.scenario.model.definition import (
-    COLUMNS,
     CONSTANTS,
-    PATTERN,
-    SWEPT,
-    SWEPT_COLUMNS,
-    SWEPT_EVENTS,
     End,
     Former,
     Origin,
@@ -234,11 +229,11 @@ class Vehicle:
         if (key := repr([End.of(name, named) for name in named])) not in self._formers:
             self._formers[key] = tuple(self._find_formers(units, named))
         swept = {setting.key for setting in case.settings}
-        return tuple(each for each in self._formers[key] if _is_in_force(each, swept, rounding))
+        return tuple(each for each in self._formers[key] if layer_models.is_in_force(each, swept, rounding))
 
     def _find_formers(self, units: dict[str, Unit], named: dict[str, Unit]) -> Iterator[Former]:
         for place, signals, old, then in self._inherited:
-            for before in self._models[id(old)].nearest(then, units, named):
+            for before in self._models[id(old)].nearest(place, then, units, named):
                 if [End.of(each, before) for each in then] != [End.of(each, units) for each in signals]:
                     yield Former(*place, tuple(self._end_in(old, each, before, units) for each in then))
 
@@ -310,21 +305,6 @@ class Vehicle:
             if key not in self._tables_read:
                 self._tables_read[key] = table_file.read(entry, columns, step_s, range_is_inherited=is_other)
         return self._tables_read[key]
-
-
-def _is_in_force(former: Former, swept: set[Key], rounding: list[str]) -> bool:
-    """A value is either the sweep's or the vehicle's. For a parameter, its `Origin` tells which."""
-    section, name, key = former.section, former.name, former.key
-    if section == "resolutions" and key.partition(".")[0] in (PATTERN, SWEPT):
-        last = next((each for each in reversed(rounding) if patterns.fits(former.ends[0].signal, [each])), "")
-        return key == (f"{SWEPT}.{last}" if Key("resolution", section, last) in swept else PATTERN)
-    if section in ("events", SWEPT_EVENTS):
-        return (Key("event", "events", f"{name}.{key}") in swept) == (section == SWEPT_EVENTS)
-    if section in (COLUMNS, SWEPT_COLUMNS):
-        table, _, column = key.partition(".")
-        is_swept = Key("file", table) in swept or Key("constant", table, column) in swept
-        return is_swept == (section == SWEPT_COLUMNS)
-    return True
 
 
 def _with_parameters(common: dict[str, Unit], settings: Iterable[Setting]) -> dict[str, Unit]:
