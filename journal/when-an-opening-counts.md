@@ -19,7 +19,7 @@ If the first of those gives another row, all unsaved rows are taken back, as a b
 | Choice | Taken | Not taken |
 | --- | --- | --- |
 | What the log has | The step up to which rows are held. A new master meets the opening again by itself. | The opening. It may have come of a scout's wrong row, and would need undoing. |
-| What other groups must have done | Earlier ones have taken step k, and two copies have given all that feeds the unit. | One copy's word. A faulty host's row then turned its reader open for good ([5902](bugs/5902-a-wrong-row-turned-its-reader-open.md)). |
+| What other groups must have done | Earlier ones have taken step k, and two copies have given all that feeds the unit. In a run with a stop, they have given every other group's rows before k ([5980](bugs/5980-a-wrong-row-hid-a-stop.md)). | One copy's word. A faulty host's row then turned its reader open for good ([5902](bugs/5902-a-wrong-row-turned-its-reader-open.md)). |
 | A run that stands at k - 1 | It does not count as computed. | Treating it like a failing run. Groups with one seat would give it to their second copies. |
 | A replay that differs | No vote. The rows have none. | A vote, which takes a third replay, can bar a sound host, and is allowed only once for a step. |
 | Replaying before the others have come | No. | It would overlap the waits. But a stop may fire on one clock alone, so the master would have to undo a clock as well as rows. |
@@ -38,4 +38,4 @@ Groups that turn open replay one after another, since each may fail in a step be
 
 Rows that were saved before any copy met the opening cannot be taken back. If the new clock changes one, the run fails and says so. Only saving nothing before the last step would avoid that.
 
-An opening can still come of a host's error in the unit's own group, or in a producer that may have only one instance. Neither has a second copy's word by then.
+An opening can still come of a host's error in the unit's own group, or in a producer that may have only one instance. Neither has a second copy's word by then. Nor does a run with no stop wait for the groups that do not feed the unit, so a wrong row there can hide an earlier failure.

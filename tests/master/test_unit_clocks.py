@@ -320,14 +320,17 @@ def test_only_the_order_of_steps_decides_the_clock(monkeypatch, seed):  # bugs 5
     assert "gave other rows" not in " ".join(night.log.status().notes)
 
 
-def test_a_wrong_row_turns_no_reader_open(monkeypatch):  # bug 5902
+@pytest.mark.parametrize(
+    "seats", [None, pytest.param(1, marks=pytest.mark.xfail(reason="bug 5902: its producer has one seat"))]
+)
+def test_a_wrong_row_turns_no_reader_open(monkeypatch, seats):  # bug 5902
     shape, erred = replace(RING, connections=RING.connections[:1]), []
 
     def opens_if_misled(group):
         if erred and not saved_places(night.log).attempt:
             opens(group)
 
-    night = Night(monkeypatch, opens_if_misled, shape, deed_step=251, wrong_step=WRONG_EARLY)
+    night = Night(monkeypatch, opens_if_misled, shape, deed_step=251, wrong_step=WRONG_EARLY, seats=seats)
 
     def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
         if group.spec.units[0].name == "u0" and (not erred or group is erred[0]):
@@ -360,6 +363,27 @@ def test_a_stop_that_only_a_wrong_row_meets_releases_no_row(monkeypatch):  # bug
     assert night.end() == ("finished", rows) and erred
 
 
+def test_a_stop_that_a_wrong_row_hides_still_comes_before_an_opening(monkeypatch):  # bug 5980
+    scenario, erred = replace(CHAIN, stops={"full": Check(signal="u0.switch", max=2)}), []
+    night = Night(monkeypatch, opens, scenario, deed_step=253, wrong_step=WRONG_EARLY)
+
+    def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
+        if group.spec.units[0].name != "u0":
+            return advance(group, inputs, count, *more)
+        if not erred or group is erred[0]:
+            erred[:] = [group]
+            return advance(group, inputs, count, *more)
+        taken, cells = advance(group, inputs, 1, *more)  # so its second copy lags
+        return taken, array("q", [5] * (len(cells) // 8)).tobytes() if group.step == 250 else cells
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+    for host in night.world.hosts.values():
+        host.slice_s = 0.1 if host.config.supplier == "ash" else host.slice_s
+    state, rows = night.end()
+    assert (state, len(rows), rows[:250]) == ("finished", 251, toys.lockstep(CHAIN)[:250])
+    assert saved_places(night.log).attempt
+
+
 @pytest.mark.parametrize("seats", [None, 1])
 def test_a_run_that_is_cancelled_short_of_an_opening_saves_no_row_in_doubt(monkeypatch, seats):  # bug 5900
     night = Night(monkeypatch, opens, CHAIN, wrong_step=WRONG_EARLY, seats=seats)
@@ -369,6 +393,32 @@ def test_a_run_that_is_cancelled_short_of_an_opening_saves_no_row_in_doubt(monke
     night.world.masters.cancel(night.log.job.id, night.world.now_s)
     state, rows = night.end()
     assert state == "cancelled" and len(rows) <= WRONG_EARLY
+
+
+def cancelled_at(night, step):
+    night.world.until(lambda: night.log.status().computed_step >= step)
+    night.world.masters.cancel(night.log.job.id, night.world.now_s)
+    return night.end()[1]
+
+
+@pytest.mark.xfail(reason="bug 5983: no copy has met the opening")
+def test_a_run_that_is_cancelled_long_before_an_opening_has_the_whole_runs_rows(monkeypatch):
+    whole = rows_outside_a_runner(monkeypatch, RING)
+    rows = cancelled_at(Night(monkeypatch, opens, RING, wrong_step=WRONG_EARLY, seats=1), 200)
+    assert rows == whole[: len(rows)]
+
+
+@pytest.mark.xfail(reason="bug 5982: taking rows back drops the drafts")
+def test_a_cancelled_run_keeps_the_rows_before_a_wrong_one(monkeypatch):
+    night, erred = Night(monkeypatch, nothing, RING, seats=1), []
+
+    def advance(group, *more, advance=toys.ToyGroup.advance):
+        if not erred:
+            erred[:], group.flaw = [group], lambda what, step: step == 150
+        return advance(group, *more)
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+    assert len(cancelled_at(night, 300)) >= 150
 
 
 @pytest.mark.parametrize("shape", [RING, CHAIN], ids=["loop", "chain"])

@@ -75,6 +75,9 @@ class Openings:
         if any(marks.agreed < self._exact.read_step(marks) for marks in upstream):
             return
         slot = self._roster.slots[opening.group]
+        others = (each.marks for each in self._roster.slots if each is not slot and not each.is_alone)
+        if self._exact.plan.endings and any(marks.agreed < opening.step - 1 for marks in others):
+            return  # a wrong row may hide a stop
         slot.note_open(*self._pending.pop(opening.group))
         self._exact.retract(opening)
         self._exact.withdraw_votes(slot.marks)
