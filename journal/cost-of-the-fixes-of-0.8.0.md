@@ -13,6 +13,15 @@
 So plain runs lost nothing that this can show. No fix was timed alone, and neither benchmark has an open model.
 Two costs are known from single runs: [the solver's](solver-traces.md) small exports take up to twice the CPU, and [narrower bands](narrower-bands.md) took up to 16% of a coupled run's steps a round.
 
+The later fixes, of openings, votes, disks and probes: `793d8a23` against `6569ced9`, in the same way.
+
+| | Before | After |
+| --- | --- | --- |
+| `bench night --runs 12 --steps 5000 --seed 6113` | 9.0, 8.6, 8.9 s | 8.9, 8.5, 8.2 s |
+| `bench night --example hard --runs 24 --steps 10000 --seed 6114` | 19.6, 19.1, 18.9 s | 19.7, 22.6, 18.2 s |
+
+The ranges overlap. Neither has an open model or Convoy's solver, whose costs stand with their bugs.
+
 ## Fixes breed bugs
 
 Each batch of fixes got a tester who had written none of it, for up to 30 minutes.
