@@ -76,8 +76,8 @@ def test_runs_go_on_while_nodes_are_upgraded_one_by_one_and_no_old_one_gets_new_
             )
             assert b"does not know that request" in asked.stderr
     until(lambda: "greeted" in logs(), 30)
-    assert versions("hosts") == {host_of_s: NEW, host_of_t: OLD}
-    assert versions("members").items() >= {host_of_s: NEW, host_of_t: OLD}.items()
+    until(lambda: versions("hosts") == {host_of_s: NEW, host_of_t: OLD})
+    until(lambda: versions("members").items() >= {host_of_s: NEW, host_of_t: OLD}.items())
 
     refused = submit_doubled("t")
     assert refused.returncode == 2 and "t must upgrade a host" in " ".join(refused.stderr.split())

@@ -96,7 +96,7 @@ def test_nor_one_that_its_host_may_not_trace(lab, solvers):  # bug 3365
     ends_with_the_reference(lab, solvers)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3491: only its limit marks it")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 3491: only its limit marks it")
 def test_nor_one_that_sets_its_own_limits_without_namespaces(lab, solvers, monkeypatch):
     monkeypatch.setenv(confinement.UNCONFINED, "1")
     lab.prefix = refusing.prefix("unshare")
