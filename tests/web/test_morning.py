@@ -121,7 +121,7 @@ def test_deleting_the_baseline_leaves_the_plot_working(page, nights):
 
 def test_a_waiting_run_with_a_long_name_fits_and_its_cancellation_is_told(page, nights):
     night = nights.night
-    batch = nights.submit(LONG_NAME, stop=9_000_000, decay=5.0)
+    batch = nights.submit(LONG_NAME, stop=2_250_000, decay=5.0)
     night.until(batch, lambda run: run.saved_step > 0)
     night.fleet.cut("westwork")
     page.go(f"batch/{batch}")
