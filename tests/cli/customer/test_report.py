@@ -45,7 +45,7 @@ def night(tmp_path_factory):
     example.suppliers = {name: replace(s, round_trip_ms=2) for name, s in example.suppliers.items()}
     (folder / "cycle.csv").write_text("time,push,wanted\n0,0,0\n100,1,1\n200,0,0.5\n")
     (folder / "car.toml").write_text(CAR.format(stop=200))
-    (folder / "endless.toml").write_text(CAR.format(stop=9_000_000))
+    (folder / "endless.toml").write_text(CAR.format(stop=2_250_000))
     (folder / "sweep.toml").write_text(SWEEP)
     with running(folder, example) as night:
         night.submitted = night.convoy("submit", folder / "sweep.toml", "--wait", "--json", expect=1)
